@@ -854,7 +854,7 @@ components:
     HistoryEntry:
       type: object
       additionalProperties: false
-      required: [version, state, cardinality, published_at, load_id, source, notes, combined_load_ids]
+      required: [version, state, cardinality, published_at, load_id, source, notes, combined_load_ids, token_names]
       properties:
         version: {$ref: "#/components/schemas/Version"}
         version_tag: {$ref: "#/components/schemas/VersionTag"}
@@ -865,6 +865,7 @@ components:
         source: {type: string}
         notes: {type: object, additionalProperties: {type: string}}
         combined_load_ids: {type: array, items: {type: string}}
+        token_names: {type: array, items: {type: string}}
     Policy:
       type: object
       additionalProperties: false
@@ -897,6 +898,7 @@ components:
       enum:
         - invalid_argument
         - unauthenticated
+        - permission_denied
         - segment_not_found
         - version_not_found
         - conflict

@@ -45,7 +45,7 @@ def parse_value(expected: type[T], value: Any) -> T:
         types: dict[str, Any] = {
             item.name: item.type
             for item in fields(expected)
-            if item.default is MISSING or item.name in value
+            if item.default is item.default_factory is MISSING or item.name in value
         }
         return expected(**{name: parse_value(types[name], value[name]) for name in types})
     if type(value) not in (container, expected):

@@ -39,6 +39,10 @@ class GuardRefusedError(RoostError):
     """The load is empty, has another row count, needs `allow_removals`, or violates the policy."""
 
 
+class PermissionDeniedError(RoostError):
+    """The token lacks a right. The message names the token, the right and the segment."""
+
+
 class OutcomeUnknownError(RoostError):
     """The load may have been published, or may still be. Repeat the call with `options`."""
 
@@ -68,4 +72,5 @@ ERROR_TYPES: Mapping[str, type[RoostError]] = {
     "version_expired": VersionExpiredError,
     "conflict": ConflictError,
     "guard_refused": GuardRefusedError,
+    "permission_denied": PermissionDeniedError,
 }

@@ -89,6 +89,7 @@ class HistoryEntry:
     combined_load_ids: list[str]
     version_tag: str = field(default="", compare=False)
     """Empty for a lost version."""
+    token_names: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -28,7 +28,8 @@ _PROTOCOL_VERSION = 2
 _ERROR_CODES = (
     *("invalid_argument", "unauthenticated", "segment_not_found", "version_not_found", "conflict"),
     *("version_expired", "guard_refused", "overloaded", "corrupt_data", "internal"),
-    "store_unavailable",
+    *("store_unavailable", "outcome_unknown", "reader_unavailable", "precondition_required"),
+    "permission_denied",
 )
 _RETRYABLE_CODES = ("overloaded", "store_unavailable")
 

@@ -47,7 +47,7 @@ final class RequestAuthenticator {
     }
     Matcher authorization = AUTHORIZATION.matcher(request.headers().get("Authorization", ""));
     if (!authorization.matches()) {
-      bearerToken.authenticate(request);
+      var _ = bearerToken.authenticate(request);
       return;
     }
     String scope = authorization.group(1);

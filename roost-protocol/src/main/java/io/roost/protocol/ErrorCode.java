@@ -19,7 +19,9 @@ public enum ErrorCode {
   /** No reader replied. Only a client raises this code. */
   READER_UNAVAILABLE(503),
   /** A write lacks its load id, start version or policy revision. Only a writer sends this code. */
-  PRECONDITION_REQUIRED(428);
+  PRECONDITION_REQUIRED(428),
+  /** The token is valid, but lacks a {@link Right}. */
+  PERMISSION_DENIED(403);
 
   private final int httpStatus;
 

@@ -2,6 +2,7 @@ package io.roost.reader;
 
 import io.netty.handler.ssl.SslContext;
 import io.roost.client.connection.ConnectionOptions;
+import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
@@ -37,6 +38,16 @@ public record ReaderSettings(
 
   /** For jars, files, connections to the store and to peers, and connections that are refused. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 2048;
+
+  public ReaderSettings {
+    Tokens tokens = peerOptions.tokens().selectPeerToken();
+    if (tokens.getFirst().isEmpty() && !tokens.getAll().isEmpty()) {
+      throw Arguments.createError(
+          "The token file needs a token for messages between readers. Add the line 'TOKEN name=readers read=* admin=*'");
+    }
+    peerOptions =
+        new ConnectionOptions(tokens, peerOptions.tlsContext(), peerOptions.warningListener());
+  }
 
   AccessToken createToken() {
     return new AccessToken(peerOptions.tokens());

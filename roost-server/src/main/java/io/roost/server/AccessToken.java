@@ -1,15 +1,14 @@
 package io.roost.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.roost.client.credentials.Tokens;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,9 @@ public final class AccessToken {
   /**
    * As above, for a writer.
    *
-   * @param metricsTokens these authorize only {@code /metrics}, even if {@code tokens} has them too
-   * @param readTokens these never publish, even if {@code tokens} has them too
+   * @param metricsTokens these authorize only {@code /metrics}, unless {@code tokens} states their
+   *     rights
+   * @param readTokens these never publish, unless {@code tokens} states their rights
    */
   public AccessToken(Tokens tokens, Tokens metricsTokens, Tokens readTokens) {
     this.tokens = tokens;
@@ -50,68 +50,73 @@ public final class AccessToken {
     return !tokens.getAll().isEmpty();
   }
 
-  public boolean accepts(@Nullable String presented) {
-    return !isRequired()
-        || (containsToken(tokens, presented)
-            && !containsToken(metricsTokens, presented)
-            && !containsToken(readTokens, presented));
+  /** Returns the access of a caller that presented a token, which may be wrong. */
+  public Grant createGrant(@Nullable String presented) {
+    // A connection keeps the digest, so that its size does not depend on the token's length.
+    return new Grant(presented == null || !isRequired() ? null : Tokens.computeDigest(presented));
   }
 
-  /** Compares in a time that does not depend on the content of the tokens. */
-  private static boolean containsToken(Tokens candidates, @Nullable String presented) {
-    boolean isFound = false;
-    for (String token : candidates.getAll()) {
-      isFound |=
-          presented != null
-              && MessageDigest.isEqual(presented.getBytes(UTF_8), token.getBytes(UTF_8));
-    }
-    return isFound;
-  }
-
-  /** Returns the grant for a connection that presented a token, or null if it is not accepted. */
-  public @Nullable Grant createGrant(@Nullable String presented) {
-    // Connections share the configured string, so that their size does not depend on its length.
-    return accepts(presented)
-        ? new Grant(
-            tokens.getAll().stream()
-                .filter(token -> token.equals(presented))
-                .findAny()
-                .orElse(null))
-        : null;
-  }
-
-  /** The access of one connection, which ends when its token is removed. Not thread-safe. */
-  public final class Grant {
-    private final @Nullable String token;
-    private @Nullable List<String> checkedTokens;
-
-    private Grant(@Nullable String token) {
-      this.token = token;
-    }
-
-    /** Compares no text unless the tokens have changed. */
-    @SuppressWarnings("ReferenceEquality") // Each reload creates a new list.
-    public boolean isValid() {
-      List<String> currentTokens = tokens.getAll();
-      if (currentTokens != checkedTokens && accepts(token)) {
-        checkedTokens = currentTokens;
-      }
-      return currentTokens == checkedTokens;
-    }
-  }
-
-  /** Throws {@code unauthenticated} unless the request has a token as a bearer credential. */
-  public void authenticate(HttpRequest request) {
+  /** As above, for the bearer credential of {@code request}. */
+  public Grant createBearerGrant(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    String presented = isBearer ? header.substring(BEARER.length()).strip() : null;
-    if (!accepts(presented)
-        && !(request.uri().equals("/metrics") && containsToken(metricsTokens, presented))) {
-      throw new RoostException(
-          ErrorCode.UNAUTHENTICATED,
-          isBearer
-              ? "The bearer token is wrong"
-              : "The request needs the header 'Authorization: Bearer TOKEN'");
+    return createGrant(isBearer ? header.substring(BEARER.length()).strip() : null);
+  }
+
+  /** Returns the caller of {@code request}, or throws {@code unauthenticated}. */
+  public Principal authenticate(HttpRequest request) {
+    Grant grant = createBearerGrant(request);
+    Principal scraper =
+        grant.digest != null && request.uri().equals("/metrics")
+            ? metricsTokens.findPrincipal(grant.digest)
+            : null;
+    return scraper == null ? grant.requirePrincipal() : scraper;
+  }
+
+  private @Nullable Principal lookUpPrincipal(@Nullable ByteBuffer digest) {
+    if (digest == null) {
+      return isRequired() ? null : Principal.UNRESTRICTED;
+    }
+    Principal principal = tokens.findPrincipal(digest);
+    boolean isExcluded =
+        Principal.UNRESTRICTED.equals(principal)
+            && (metricsTokens.findPrincipal(digest) != null
+                || readTokens.findPrincipal(digest) != null);
+    return isExcluded ? null : principal;
+  }
+
+  /** The access of one connection, which follows the token file. Not thread-safe. */
+  public final class Grant {
+    private final @Nullable ByteBuffer digest;
+    private @Nullable List<String> checkedTokens;
+    private @Nullable Principal principal;
+
+    private Grant(@Nullable ByteBuffer digest) {
+      this.digest = digest;
+    }
+
+    /** Returns null if the token is wrong or removed. Costs one comparison between reloads. */
+    @SuppressWarnings("ReferenceEquality") // Each reload creates a new list.
+    public @Nullable Principal findPrincipal() {
+      List<String> currentTokens = tokens.getAll();
+      if (currentTokens != checkedTokens) {
+        checkedTokens = currentTokens;
+        principal = lookUpPrincipal(digest);
+      }
+      return principal;
+    }
+
+    /** As {@link #findPrincipal} for an HTTP request, but throws {@code unauthenticated}. */
+    public Principal requirePrincipal() {
+      Principal current = findPrincipal();
+      if (current == null) {
+        throw new RoostException(
+            ErrorCode.UNAUTHENTICATED,
+            digest == null
+                ? "The request needs the header 'Authorization: Bearer TOKEN'"
+                : "The bearer token is wrong");
+      }
+      return current;
     }
   }
 

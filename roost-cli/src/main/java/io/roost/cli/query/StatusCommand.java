@@ -2,6 +2,7 @@ package io.roost.cli.query;
 
 import io.roost.cli.options.ClientOptions;
 import io.roost.client.RoostClient;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
@@ -84,7 +85,11 @@ final class StatusCommand implements Callable<Integer> {
     try {
       return status.join();
     } catch (CompletionException failure) {
-      command.commandLine().getErr().println("roost: " + RoostException.from(failure).getMessage());
+      RoostException error = RoostException.from(failure);
+      if (error.getCode() == ErrorCode.PERMISSION_DENIED) {
+        throw error;
+      }
+      command.commandLine().getErr().println("roost: " + error.getMessage());
       return null;
     }
   }

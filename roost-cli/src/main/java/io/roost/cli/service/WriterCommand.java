@@ -14,8 +14,6 @@ import io.roost.writer.service.WriterServer;
 import io.roost.writer.service.WriterSettings;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -113,14 +111,15 @@ final class WriterCommand implements Callable<Integer> {
     Tokens metricsTokens =
         metricsTokenFile == null ? readTokens : Tokens.watchFile(metricsTokenFile);
     Tokens tokens = TokenSources.loadTokens(token, tokenFile, "ROOST_PUBLISH_TOKEN");
-    for (List<String> excluded : List.of(readTokens.getAll(), metricsTokens.getAll())) {
-      if (!excluded.isEmpty()
-          && (tokens.getAll().isEmpty() || !Collections.disjoint(tokens.getAll(), excluded))) {
-        throw Arguments.createError(
-            "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value.");
-      }
+    var access = new AccessToken(tokens, metricsTokens, readTokens);
+    if (tokens.getAll().isEmpty()
+        ? !readTokens.getAll().isEmpty() || !metricsTokens.getAll().isEmpty()
+        : tokens.getAll().stream()
+            .anyMatch(value -> access.createGrant(value).findPrincipal() == null)) {
+      throw Arguments.createError(
+          "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value, or state the token's rights in the file.");
     }
-    return new AccessToken(tokens, metricsTokens, readTokens);
+    return access;
   }
 
   private void stopServer(WriterServer server) {

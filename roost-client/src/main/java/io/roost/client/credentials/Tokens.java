@@ -1,11 +1,18 @@
 package io.roost.client.credentials;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.roost.protocol.Arguments;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.roost.protocol.Principal;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +22,33 @@ import org.jspecify.annotations.Nullable;
 public final class Tokens {
   private static final int MAX_LENGTH = 1024;
 
-  private final Supplier<List<String>> source;
-
-  private Tokens(Supplier<List<String>> source) {
-    this.source = source;
+  /** The keys are digests, so that the time of a look-up reveals no part of a token. */
+  private record Table(List<String> tokens, Map<ByteBuffer, Principal> principalsByDigest) {
+    Table(Map<String, Principal> principals) {
+      this(
+          List.copyOf(principals.keySet()),
+          principals.entrySet().stream()
+              .collect(
+                  Collectors.toMap(entry -> computeDigest(entry.getKey()), Map.Entry::getValue)));
+    }
   }
 
-  /** Returns one fixed token, or none for null or the empty string. */
+  private final Supplier<Table> source;
+  private final boolean sendsPeerToken;
+
+  private Tokens(Supplier<Table> source, boolean sendsPeerToken) {
+    this.source = source;
+    this.sendsPeerToken = sendsPeerToken;
+  }
+
+  /** Returns one fixed token with every right, or none for null or the empty string. */
   public static Tokens of(@Nullable String token) {
-    List<String> tokens =
-        token == null || token.isEmpty() ? List.of() : List.of(validateToken("The token", token));
-    return new Tokens(() -> tokens);
+    var table =
+        new Table(
+            token == null || token.isEmpty()
+                ? Map.of()
+                : Map.of(validateToken("The token", token), Principal.UNRESTRICTED));
+    return new Tokens(() -> table, false);
   }
 
   /**
@@ -33,37 +56,46 @@ public final class Tokens {
    * so truncating the file cannot turn authentication off.
    */
   public static Tokens watchFile(Path file) {
-    return new Tokens(WatchedValue.watchFiles(List.of(file), () -> readFile(file)));
+    return new Tokens(
+        WatchedValue.watchFiles(List.of(file), () -> new Table(TokenFile.readFile(file))), false);
   }
 
+  /** Returns the same tokens, whose {@link #getFirst} skips those that are not a peer's. */
+  public Tokens selectPeerToken() {
+    return new Tokens(source, true);
+  }
+
+  /** Returns the same instance until the file is reloaded. */
   public List<String> getAll() {
-    return source.get();
+    return source.get().tokens();
   }
 
   /** Returns the token to send, which is empty if there is none. */
   public String getFirst() {
-    List<String> tokens = getAll();
-    return tokens.isEmpty() ? "" : tokens.get(0);
+    Table table = source.get();
+    for (String token : table.tokens()) {
+      if (!sendsPeerToken
+          || requireNonNull(table.principalsByDigest().get(computeDigest(token))).isPeer()) {
+        return token;
+      }
+    }
+    return "";
   }
 
-  static List<String> readFile(Path file) {
-    List<String> tokens;
+  /** Returns the principal of the token whose {@link #computeDigest} is {@code digest}, if any. */
+  public @Nullable Principal findPrincipal(ByteBuffer digest) {
+    return source.get().principalsByDigest().get(digest);
+  }
+
+  public static ByteBuffer computeDigest(String token) {
     try {
-      tokens =
-          Files.readAllLines(file).stream()
-              .filter(line -> !line.isBlank())
-              .map(line -> validateToken("Each line of " + file, line.strip()))
-              .toList();
-    } catch (IOException failure) {
-      throw Arguments.createError("Cannot read the token file " + file + ": " + failure);
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException failure) {
+      throw new AssertionError(failure);
     }
-    if (tokens.isEmpty()) {
-      throw Arguments.createError("The token file " + file + " has no token");
-    }
-    return tokens;
   }
 
-  private static String validateToken(String subject, String token) {
+  static String validateToken(String subject, String token) {
     if (!token.matches("[!-~]{1," + MAX_LENGTH + "}")) {
       throw Arguments.createError(
           subject + " must be 1 to " + MAX_LENGTH + " printable ASCII characters without spaces");

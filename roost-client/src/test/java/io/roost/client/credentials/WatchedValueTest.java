@@ -21,7 +21,8 @@ class WatchedValueTest {
   @BeforeEach
   void watchTokenFile(@TempDir Path directory) throws IOException {
     file = Files.writeString(directory.resolve("tokens"), "first\r\n\n second \n");
-    tokens = new WatchedValue<>(List.of(file), () -> Tokens.readFile(file));
+    tokens =
+        new WatchedValue<>(List.of(file), () -> List.copyOf(TokenFile.readFile(file).keySet()));
   }
 
   @Test

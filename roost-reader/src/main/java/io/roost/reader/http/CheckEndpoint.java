@@ -43,14 +43,14 @@ final class CheckEndpoint {
   }
 
   void checkId(QueryParameters parameters, Exchange exchange) {
-    PreparedExpression prepared = engine.prepare(parameters.getRequired("q"));
+    PreparedExpression prepared = exchange.prepareQuery(parameters.getRequired("q"));
     addSingleCheck(prepared, Ids.parseId("id", parameters.getRequired("id")), exchange);
   }
 
   void checkId(CheckRequestMatcher matcher, Exchange exchange) {
     PreparedExpression prepared =
         engine.prepare(matcher.getExpression(), 0, matcher.getExpressionLength());
-    addSingleCheck(prepared, matcher.getId(), exchange);
+    addSingleCheck(prepared.authorizeRead(exchange.getPrincipal()), matcher.getId(), exchange);
   }
 
   private void addSingleCheck(PreparedExpression prepared, int id, Exchange exchange) {
@@ -99,7 +99,7 @@ final class CheckEndpoint {
   }
 
   void checkIds(ReceivedRequest request, Exchange exchange) {
-    PreparedExpression prepared = engine.prepare(parser.parseBody(request));
+    PreparedExpression prepared = exchange.prepareQuery(parser.parseBody(request));
     int idCount = parser.getIdCount();
     evaluator.startRead();
     CompletableFuture<CheckResult> pending =

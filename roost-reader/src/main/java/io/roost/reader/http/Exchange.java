@@ -16,9 +16,11 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
+import io.roost.query.version.PreparedExpression;
 import io.roost.reader.net.Connection;
 import io.roost.reader.service.RequestMetrics.Operation;
 import io.roost.server.HttpResponses;
@@ -90,7 +92,7 @@ final class Exchange {
    * @param needsStoreId whether to refuse the request until the reader has read its store's id
    */
   void validateHeaders(boolean needsStoreId) {
-    frontEnd.services.token().authenticate(request.message());
+    var _ = getPrincipal();
     StoreIdentity identity = frontEnd.services.storeIdentity();
     if (needsStoreId && identity.isPending()) {
       throw StoreIdentity.createPendingError();
@@ -98,6 +100,16 @@ final class Exchange {
     storeId = identity.selectId(request.clientStoreId());
     StoreIdentity.checkClientId(request.clientStoreId(), storeId);
     timeoutMillis = request.parseTimeoutMillis();
+  }
+
+  /** Returns the caller, or throws {@code unauthenticated}. */
+  Principal getPrincipal() {
+    return request.grant().requirePrincipal();
+  }
+
+  /** Parses {@code expression}, or throws {@code permission_denied} for an unreadable operand. */
+  PreparedExpression prepareQuery(String expression) {
+    return frontEnd.services.checks().prepare(expression).authorizeRead(getPrincipal());
   }
 
   /** Returns the context of the request, after {@link #validateHeaders}. */

@@ -8,8 +8,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RequestClass;
+import io.roost.protocol.Right;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.SegmentNames;
 import io.roost.protocol.TaggedVersion;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
@@ -159,7 +162,7 @@ public final class HttpApi {
   }
 
   private void explainId(String expression, int id, Exchange exchange) {
-    PreparedExpression prepared = services.checks().prepare(expression);
+    PreparedExpression prepared = exchange.prepareQuery(expression);
     exchange.sendJson(
         Operation.OTHER,
         services
@@ -182,11 +185,17 @@ public final class HttpApi {
     String prefix = Objects.requireNonNullElse(parameters.getOptional("prefix"), "");
     String cursor = Objects.requireNonNullElse(parameters.getOptional("cursor"), "");
     int limit = (int) parameters.getLong("limit", 1, MAX_LIST_LIMIT, DEFAULT_LIST_LIMIT);
+    Principal principal = exchange.getPrincipal();
     respondInBackground(
         exchange,
         () -> {
           List<SegmentVersion> segments =
-              services.resolver().listSegments(prefix, cursor, limit + 1);
+              principal.listReadable(
+                  prefix,
+                  cursor,
+                  limit + 1,
+                  services.resolver()::listSegments,
+                  SegmentVersion::segment);
           return HttpResponses.createJson(json -> {
             json.writeArrayPropertyStart("segments");
             for (SegmentVersion segment : segments.subList(0, Math.min(limit, segments.size()))) {
@@ -203,6 +212,7 @@ public final class HttpApi {
 
   private void getSegment(QueryParameters parameters, Exchange exchange) {
     String segment = parameters.getPath().substring(SEGMENT_PATH_PREFIX.length());
+    exchange.getPrincipal().checkRight(Right.READ, SegmentNames.checkName(segment));
     exchange.sendJson(
         Operation.OTHER, services.resolver().resolveSegment(segment), HttpApi::writeSegment);
   }
@@ -216,6 +226,7 @@ public final class HttpApi {
   }
 
   private void getMetrics(Exchange exchange) {
+    exchange.getPrincipal().checkMonitoring();
     respondInBackground(
         exchange,
         () ->

@@ -66,7 +66,7 @@ final class HttpSession implements Session {
         switchProtocol();
         return;
       }
-      head = new RequestHead(request.head());
+      head = new RequestHead(request.head(), frontEnd.services.token());
       if (isRequestStart && !HttpUtil.is100ContinueExpected(request.head())) {
         matcher.recordRequest(input.readerIndex() - start, head);
       }
@@ -102,7 +102,8 @@ final class HttpSession implements Session {
         };
     ReceivedRequest request = canDecode(input) ? decodeRequest(input, headListener) : null;
     if (request != null) {
-      frontEnd.api.handleRequest(request, startExchange(new RequestHead(request.head())));
+      frontEnd.api.handleRequest(
+          request, startExchange(new RequestHead(request.head(), frontEnd.services.token())));
     }
   }
 

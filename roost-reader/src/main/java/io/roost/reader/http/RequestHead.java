@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
+import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RequestHead(
     HttpRequest message,
+    AccessToken.Grant grant,
     boolean isKeepAlive,
     boolean isHeadMethod,
     @Nullable String clientStoreId,
@@ -24,9 +26,10 @@ record RequestHead(
   /** The default read timeout of nginx and of AWS's load balancers. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
 
-  RequestHead(HttpRequest message) {
+  RequestHead(HttpRequest message, AccessToken token) {
     this(
         message,
+        token.createBearerGrant(message),
         HttpUtil.isKeepAlive(message),
         message.method().equals(HttpMethod.HEAD),
         HttpResponses.getClientStoreId(message),

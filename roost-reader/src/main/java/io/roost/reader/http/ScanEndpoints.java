@@ -44,7 +44,7 @@ final class ScanEndpoints {
             .scans()
             .countMembers(
                 exchange.createContext(RequestClass.SCAN),
-                getExpression(parameters),
+                getExpression(parameters, exchange),
                 getRange(parameters));
     exchange.sendJson(
         Operation.SCAN,
@@ -65,7 +65,7 @@ final class ScanEndpoints {
             .scans()
             .runScan(
                 exchange.createContext(RequestClass.SCAN),
-                getExpression(parameters),
+                getExpression(parameters, exchange),
                 RequestedVersions.NONE,
                 (scans, query) -> scans.split(query, range, partCount));
     exchange.sendJson(
@@ -86,7 +86,7 @@ final class ScanEndpoints {
   }
 
   void listMembers(QueryParameters parameters, Exchange exchange) {
-    Expression expression = getExpression(parameters);
+    Expression expression = getExpression(parameters, exchange);
     int limit = (int) parameters.getLong("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
     IdRange requestedRange = getRange(parameters);
     String cursorText = parameters.getOptional("cursor");
@@ -151,7 +151,7 @@ final class ScanEndpoints {
             .scans()
             .runScan(
                 exchange.createContext(RequestClass.SCAN),
-                getExpression(parameters),
+                getExpression(parameters, exchange),
                 RequestedVersions.NONE,
                 (scans, query) -> {
                   addVersionHeaders(head, query);
@@ -177,8 +177,8 @@ final class ScanEndpoints {
                 .collect(Collectors.joining(",")));
   }
 
-  private Expression getExpression(QueryParameters parameters) {
-    return services.checks().prepare(parameters.getRequired("q")).getExpression();
+  private static Expression getExpression(QueryParameters parameters, Exchange exchange) {
+    return exchange.prepareQuery(parameters.getRequired("q")).getExpression();
   }
 
   private static IdRange getRange(QueryParameters parameters) {

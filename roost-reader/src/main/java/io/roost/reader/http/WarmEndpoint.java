@@ -26,7 +26,7 @@ record WarmEndpoint(ReaderServices services) {
             .warming()
             .warmOperands(
                 exchange.createContext(RequestClass.SCAN),
-                services.checks().prepare(body.expression).getExpression(),
+                exchange.prepareQuery(body.expression).getExpression(),
                 RequestedVersions.NONE,
                 body.seconds),
         (result, json) -> {

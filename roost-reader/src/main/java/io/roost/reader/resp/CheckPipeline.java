@@ -3,6 +3,7 @@ package io.roost.reader.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.Expression;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.query.check.BatchEvaluator;
@@ -51,7 +52,7 @@ final class CheckPipeline {
    * follows, and returns the offset after them. {@code bytes} needs {@link
    * CheckCommand#PADDING_BYTES} after {@code limit}.
    */
-  int addChecks(byte[] bytes, int start, int limit, ReplyQueue replies) {
+  int addChecks(byte[] bytes, int start, int limit, Principal principal, ReplyQueue replies) {
     CheckCommand command = checkCommand;
     PreparedExpression expression = null;
     int keyOffset = 0;
@@ -62,7 +63,7 @@ final class CheckPipeline {
       int end = offset + command.getKeyLength();
       if (expression == null || !Arrays.equals(bytes, keyOffset, keyEnd, bytes, offset, end)) {
         try {
-          expression = engine.prepare(bytes, offset, end - offset);
+          expression = engine.prepare(bytes, offset, end - offset).authorizeRead(principal);
         } catch (RoostException _) {
           break; // The caller passes the command to addCheck, which reports the error.
         }
@@ -78,10 +79,12 @@ final class CheckPipeline {
     return position;
   }
 
-  /** Adds a command of the form {@code NAME expression id}, or throws {@code invalid_argument}. */
-  void addCheck(RespCommand command, ReplyQueue replies) {
+  /** Adds a command of the form {@code NAME expression id}, or throws its refusal. */
+  void addCheck(RespCommand command, Principal principal, ReplyQueue replies) {
     appendCheck(
-        engine.prepare(command.getBytes(), command.getOffset(1), command.getLength(1)),
+        engine
+            .prepare(command.getBytes(), command.getOffset(1), command.getLength(1))
+            .authorizeRead(principal),
         command.getId(2),
         replies);
     if (count == CAPACITY) {

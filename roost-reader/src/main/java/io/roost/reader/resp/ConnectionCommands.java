@@ -8,6 +8,7 @@ import static io.roost.reader.resp.RespEncoding.encodeString;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
@@ -33,8 +34,9 @@ final class ConnectionCommands {
     this.grant = token.createGrant(null);
   }
 
-  boolean isAuthenticated() {
-    return grant != null && grant.isValid();
+  /** Returns null unless the connection is authenticated. */
+  @Nullable Principal findPrincipal() {
+    return grant == null ? null : grant.findPrincipal();
   }
 
   int getProtocolVersion() {
@@ -130,7 +132,7 @@ final class ConnectionCommands {
 
   private void authenticate(String user, String presented) {
     AccessToken.Grant newGrant = token.createGrant(presented);
-    if (newGrant == null) {
+    if (newGrant.findPrincipal() == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is wrong");
     }
     if (user.startsWith(STORE_USER_PREFIX)) {
@@ -142,7 +144,7 @@ final class ConnectionCommands {
   }
 
   private void requireAuthentication() {
-    if (!isAuthenticated()) {
+    if (findPrincipal() == null) {
       throw new RoostException(
           ErrorCode.UNAUTHENTICATED, "Authentication required: send AUTH with the token");
     }

@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
@@ -39,15 +40,17 @@ final class QueryCommands {
   }
 
   /** Starts a membership command, or returns false for any other command. */
-  boolean startCheck(RespCommand command, ReplyQueue replies, int protocolVersion) {
+  boolean startCheck(
+      RespCommand command, Principal principal, ReplyQueue replies, int protocolVersion) {
     switch (command.getKeyword(0)) {
       // CheckPipeline answers these unless the argument count is wrong.
       case "GETBIT", "SISMEMBER" -> command.checkArgumentCount(2, 2);
-      case "SMISMEMBER" -> checkIds(command, replies, false, (members, _) -> members);
+      case "SMISMEMBER" -> checkIds(command, principal, replies, false, (members, _) -> members);
       case "ROOST.CONTAINS" -> {
         boolean hasTags = requestsTags(command);
         checkIds(
             command,
+            principal,
             replies,
             hasTags,
             (members, versions) -> appendVersions(members, versions, hasTags, protocolVersion));
@@ -60,17 +63,18 @@ final class QueryCommands {
   }
 
   /** Starts a counting command, or returns false for any other command. */
-  boolean startScan(RespCommand command, ReplyQueue replies, int protocolVersion) {
+  boolean startScan(
+      RespCommand command, Principal principal, ReplyQueue replies, int protocolVersion) {
     switch (command.getKeyword(0)) {
       case "SCARD" ->
           replies.addPendingReply(
               Operation.SCAN,
-              countMembers(command, replies, 1),
+              countMembers(command, principal, replies, 1),
               count -> encodeInteger(count.value()));
       case "BITCOUNT" ->
           replies.addPendingReply(
               Operation.SCAN,
-              countMembers(command, replies, 4),
+              countMembers(command, principal, replies, 4),
               count -> encodeInteger(count.value()));
       case "ROOST.COUNT" -> {
         boolean hasTags = requestsTags(command);
@@ -82,16 +86,18 @@ final class QueryCommands {
                 .scans()
                 .countMembers(
                     replies.createContext(RequestClass.SCAN),
-                    prepareKey(command, 1).getExpression(),
+                    prepareKey(command, principal, 1).getExpression(),
                     IdRange.ALL),
             count ->
                 appendVersions(
                     encodeInteger(count.value()), count.versions(), hasTags, protocolVersion));
       }
-      case "SINTERCARD" -> startIntersection(command, replies);
+      case "SINTERCARD" -> startIntersection(command, principal, replies);
       case "EXISTS" ->
           replies.addPendingReply(
-              Operation.OTHER, countExistingKeys(command, replies), RespEncoding::encodeInteger);
+              Operation.OTHER,
+              countExistingKeys(command, principal, replies),
+              RespEncoding::encodeInteger);
       default -> {
         return false;
       }
@@ -99,11 +105,12 @@ final class QueryCommands {
     return true;
   }
 
-  private PreparedExpression prepareKey(RespCommand command, int index) {
+  private PreparedExpression prepareKey(RespCommand command, Principal principal, int index) {
     services.storeIdentity().checkRestoreFinished();
     return services
         .checks()
-        .prepare(command.getBytes(), command.getOffset(index), command.getLength(index));
+        .prepare(command.getBytes(), command.getOffset(index), command.getLength(index))
+        .authorizeRead(principal);
   }
 
   private static boolean requestsTags(RespCommand command) {
@@ -113,6 +120,7 @@ final class QueryCommands {
 
   private void checkIds(
       RespCommand command,
+      Principal principal,
       ReplyQueue replies,
       boolean hasOption,
       BiFunction<byte[], ResolvedVersions, byte[]> replyEncoder) {
@@ -127,7 +135,7 @@ final class QueryCommands {
     CompletableFuture<CheckResult> pending =
         evaluator.check(
             () -> replies.createContext(requestClass),
-            prepareKey(command, 1),
+            prepareKey(command, principal, 1),
             RequestedVersions.NONE,
             ids,
             idCount,
@@ -146,14 +154,14 @@ final class QueryCommands {
   }
 
   private CompletableFuture<ScanRunner.Result<Long>> countMembers(
-      RespCommand command, ReplyQueue replies, int maxArgumentCount) {
+      RespCommand command, Principal principal, ReplyQueue replies, int maxArgumentCount) {
     command.checkArgumentCount(1, maxArgumentCount);
     IdRange range = command.getArgumentCount() == 2 ? IdRange.ALL : parseBitRange(command);
     return services
         .scans()
         .countMembers(
             replies.createContext(RequestClass.SCAN),
-            prepareKey(command, 1).getExpression(),
+            prepareKey(command, principal, 1).getExpression(),
             range);
   }
 
@@ -179,7 +187,7 @@ final class QueryCommands {
     return new IdRange(start * idsPerUnit, (end + 1) * idsPerUnit - 1);
   }
 
-  private void startIntersection(RespCommand command, ReplyQueue replies) {
+  private void startIntersection(RespCommand command, Principal principal, ReplyQueue replies) {
     command.checkArgumentCount(2, Expression.MAX_OPERANDS + 3);
     int keysEnd =
         2
@@ -198,7 +206,7 @@ final class QueryCommands {
     var text = new StringJoiner(") AND (", "(", ")");
     for (int index = 2; index < keysEnd; index++) {
       // Parsing each key alone keeps an unbalanced parenthesis from spanning two keys.
-      text.add(prepareKey(command, index).getExpression().getText());
+      text.add(prepareKey(command, principal, index).getExpression().getText());
     }
     replies.addPendingReply(
         Operation.SCAN,
@@ -212,14 +220,16 @@ final class QueryCommands {
   }
 
   /** A key exists if all its segments do. A check of no ids resolves them without reading data. */
-  private CompletableFuture<Long> countExistingKeys(RespCommand command, ReplyQueue replies) {
+  private CompletableFuture<Long> countExistingKeys(
+      RespCommand command, Principal principal, ReplyQueue replies) {
     command.checkArgumentCount(1, Expression.MAX_OPERANDS);
     CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
     for (int index = 1; index < command.getArgumentCount(); index++) {
       CompletableFuture<Long> existing =
           services
               .checks()
-              .check(replies.createContext(RequestClass.CHECK), prepareKey(command, index))
+              .check(
+                  replies.createContext(RequestClass.CHECK), prepareKey(command, principal, index))
               .handle((_, failure) -> {
                 if (failure != null
                     && RoostException.from(failure).getCode() != ErrorCode.SEGMENT_NOT_FOUND) {

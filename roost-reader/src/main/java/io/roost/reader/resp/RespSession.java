@@ -3,6 +3,7 @@ package io.roost.reader.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Overload;
 import io.roost.reader.net.Connection;
@@ -69,10 +70,10 @@ final class RespSession implements Session {
         return;
       }
       do {
+        Principal principal = connectionCommands.findPrincipal();
         int checksEnd =
-            connectionCommands.isAuthenticated()
-                    && !frontEnd.services.storeIdentity().isRestoreRunning()
-                ? frontEnd.pipeline.addChecks(bytes, position, length, replies)
+            principal != null && !frontEnd.services.storeIdentity().isRestoreRunning()
+                ? frontEnd.pipeline.addChecks(bytes, position, length, principal, replies)
                 : position;
         if (checksEnd > position) {
           position = checksEnd;
@@ -154,15 +155,16 @@ final class RespSession implements Session {
 
   /** Returns false if the command must be offered again after the queued replies are written. */
   private boolean executeCommand(RespCommand command) {
+    Principal principal = connectionCommands.findPrincipal();
     try {
       if (command.getArgumentCount() == 3
-          && connectionCommands.isAuthenticated()
+          && principal != null
           && (command.hasName(GETBIT) || command.hasName(SISMEMBER))) {
         frontEnd.services.storeIdentity().checkRestoreFinished();
-        frontEnd.pipeline.addCheck(command, replies);
+        frontEnd.pipeline.addCheck(command, principal, replies);
         return true;
       }
-      return executeOtherCommand(command);
+      return executeOtherCommand(command, principal);
     } catch (RoostException error) {
       writeDeferredReplies();
       replies.addError(error);
@@ -170,7 +172,7 @@ final class RespSession implements Session {
     }
   }
 
-  private boolean executeOtherCommand(RespCommand command) {
+  private boolean executeOtherCommand(RespCommand command, @Nullable Principal principal) {
     writeDeferredReplies();
     if (command.getKeyword(0).equals("QUIT")) {
       if (replies.getSize() == 0) {
@@ -179,12 +181,12 @@ final class RespSession implements Session {
       }
       return false;
     }
-    boolean isAuthenticated = connectionCommands.isAuthenticated();
     int protocolVersion = connectionCommands.getProtocolVersion();
-    if (isAuthenticated && frontEnd.queries.startScan(command, replies, protocolVersion)) {
+    if (principal != null
+        && frontEnd.queries.startScan(command, principal, replies, protocolVersion)) {
       hasQueuedScan = true;
-    } else if (!isAuthenticated
-        || !frontEnd.queries.startCheck(command, replies, protocolVersion)) {
+    } else if (principal == null
+        || !frontEnd.queries.startCheck(command, principal, replies, protocolVersion)) {
       replies.addReply(connectionCommands.executeCommand(command));
     }
     return true;

@@ -4,8 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RequestContext;
+import io.roost.protocol.Right;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
@@ -25,7 +29,9 @@ import io.roost.reader.service.ScanRunner;
 import io.roost.reader.service.WarmService;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -46,6 +52,10 @@ final class NativeSession implements Session {
   private final PendingWork pendingWork = new PendingWork();
   private final CheckHandler checks;
   private AccessToken.@Nullable Grant grant;
+
+  /** The rights of {@code grant} at the start of the current read. */
+  private @Nullable Principal principal;
+
   private @Nullable FillSession fillSession;
   private long decodeStartNanos;
   private int hitCount;
@@ -67,7 +77,8 @@ final class NativeSession implements Session {
 
   @Override
   public void decode(ByteBuf input) {
-    if (grant != null && (!grant.isValid() || isHelloOutdated())) {
+    principal = grant == null ? null : grant.findPrincipal();
+    if (grant != null && (principal == null || isHelloOutdated())) {
       // Without an error reply the client retries, on a new connection with a new HELLO.
       input.skipBytes(input.readableBytes());
       connection.closeAfterFlush();
@@ -161,10 +172,12 @@ final class NativeSession implements Session {
     }
     frame.validatePayload();
     frame.checkIncarnation(services.fleet().getSelf());
-    grant = services.token().createGrant(frame.getToken());
-    if (grant == null) {
+    AccessToken.Grant newGrant = services.token().createGrant(frame.getToken());
+    principal = newGrant.findPrincipal();
+    if (principal == null) {
       throw new RoostException(ErrorCode.UNAUTHENTICATED, "The token is missing or wrong");
     }
+    grant = newGrant;
     wasStoreIdPending = services.storeIdentity().isPending();
     sentStoreIds = services.storeIdentity().getIds();
     replies.writeHello(connection.getOutput(), frame.getRequestId(), sentStoreIds);
@@ -186,11 +199,31 @@ final class NativeSession implements Session {
     if (services.fleet().hasLeft()) {
       throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "This reader has left the fleet");
     }
-    return frontEnd.prepareExpression(input);
+    return frontEnd.prepareExpression(input).authorizeRead(getPrincipal());
+  }
+
+  private Principal getPrincipal() {
+    return Objects.requireNonNull(principal);
+  }
+
+  /** The rules of a placement name segments, so a client gets only those that it may read. */
+  private Assignment getReadableAssignment() {
+    Assignment assignment = services.fleet().getAssignment().getAssignment();
+    if (getPrincipal().readsAllSegments()) {
+      return assignment;
+    }
+    var rules = new HashMap<>(assignment.serving().rules());
+    rules.keySet().removeIf(segment -> !getPrincipal().hasRight(Right.READ, segment));
+    return Assignment.of(assignment.epoch(), new Placement(assignment.serving().topology(), rules));
   }
 
   private void handleRequest(RequestFrame frame, ByteBuf input, boolean mayQueue) {
     int requestId = frame.getRequestId();
+    switch (frame.getType()) {
+      case CONTAINS_PART, PEER_MESSAGE, FILL -> getPrincipal().checkPeer();
+      case STATUS -> getPrincipal().checkMonitoring();
+      default -> {}
+    }
     switch (frame.getType()) {
       case CONTAINS -> hitCount += checks.checkIds(frame, prepareQuery(input), input, mayQueue);
       case CONTAINS_PART -> checks.checkPart(frame, prepareQuery(input));
@@ -202,8 +235,7 @@ final class NativeSession implements Session {
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
-          replies.writeAssignment(
-              connection.getOutput(), frame, services.fleet().getAssignment().getAssignment());
+          replies.writeAssignment(connection.getOutput(), frame, getReadableAssignment());
       case STATUS ->
           registerReply(
               requestId,

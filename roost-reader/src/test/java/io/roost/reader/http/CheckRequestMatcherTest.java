@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.roost.protocol.Ids;
+import io.roost.server.AccessToken;
 import io.roost.server.QueryParameters;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,7 +21,9 @@ class CheckRequestMatcherTest {
   private static final String SUFFIX = " HTTP/1.1\r\nHost: a\r\n\r\n";
   private static final String REQUEST = "GET /v1/contains?q=a&id=1" + SUFFIX;
   private static final RequestHead HEAD =
-      new RequestHead(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+      new RequestHead(
+          new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+          new AccessToken((String) null));
 
   private final CheckRequestMatcher matcher = new CheckRequestMatcher();
 

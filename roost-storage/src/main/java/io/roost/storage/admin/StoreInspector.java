@@ -20,6 +20,7 @@ import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
@@ -86,6 +87,7 @@ public final class StoreInspector {
       notes.remove(EventTimeState.NOTE);
       notes.remove(HistoryLinks.NOTE);
       notes.remove(SendTime.NOTE);
+      notes.remove(TokenNames.NOTE);
       notes.remove(SendTime.STORE_TIME_NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());
@@ -99,6 +101,7 @@ public final class StoreInspector {
       fields.put("source", record.source());
       fields.put("notes", notes);
       fields.put("combined_load_ids", CombinedLoads.listLoadIds(record));
+      fields.put("token_names", TokenNames.listNames(record));
       return fields;
     }
   }

@@ -1,6 +1,7 @@
 package io.roost.storage.publish;
 
 import io.roost.protocol.Arguments;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionKind;
 import java.util.HashMap;
 import java.util.Map;
@@ -66,7 +67,8 @@ public record LoadOptions(
       checkLoadId(loadId);
     }
     for (String name : notes.keySet()) {
-      if (RESERVED_NOTES.contains(name) || name.startsWith(RESERVED_NOTE_PREFIX)) {
+      if (RESERVED_NOTES.contains(name)
+          || (name.startsWith(RESERVED_NOTE_PREFIX) && !name.equals(TokenNames.NOTE))) {
         throw Arguments.createError("the note name " + name + " is reserved");
       }
     }

@@ -10,6 +10,7 @@ import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -133,9 +134,15 @@ public final class PendingUpdate {
         lookup.loadId(), options.describeRequest(getChange().summary()), error);
   }
 
-  /** Omits a writer's {@code mode}, which the summary of each load's change shows too. */
+  /** Returns the name of the load's token, or the empty string. */
+  String getTokenName() {
+    return options.notes().getOrDefault(TokenNames.NOTE, "");
+  }
+
+  /** Omits the token's name, and a writer's {@code mode}, which each load's summary shows too. */
   Map<String, String> getSharedNotes() {
     Map<String, String> notes = new HashMap<>(options.notes());
+    notes.remove(TokenNames.NOTE);
     notes.remove("mode");
     return notes;
   }

@@ -7,6 +7,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.AbortFilter;
 import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
@@ -45,7 +46,10 @@ public final class UpdateBatch {
 
   private final Set<String> sources = new HashSet<>();
 
-  /** At least the length of the shared notes and of all sources, with their separators. */
+  /**
+   * At least the length of the shared notes and of all sources and token names, with their
+   * separators.
+   */
   private long annotationLength;
 
   private long noteBytes;
@@ -53,7 +57,7 @@ public final class UpdateBatch {
 
   UpdateBatch(SegmentPublisher publisher, PendingUpdate first) {
     this.publisher = publisher;
-    annotationLength = first.options.notes().toString().length();
+    annotationLength = (long) first.options.notes().toString().length() + TokenNames.NOTE.length();
     appendUpdate(first);
   }
 
@@ -63,9 +67,7 @@ public final class UpdateBatch {
         update.getSegment().equals(publisher.segment)
             && idCount + update.getChange().getIdCount() <= UpdateIds.MAX_ID_COUNT
             && noteBytes + update.formatEntry().getBytes(UTF_8).length <= MAX_NOTE_BYTES
-            && (sources.contains(update.options.source())
-                || annotationLength + update.options.source().length()
-                    <= LoadOptions.MAX_ANNOTATION_LENGTH)
+            && annotationLength + getAnnotationLength(update) <= LoadOptions.MAX_ANNOTATION_LENGTH
             && update.getSharedNotes().equals(updates.getFirst().getSharedNotes());
     if (isAccepted) {
       appendUpdate(update);
@@ -93,10 +95,16 @@ public final class UpdateBatch {
   private void appendUpdate(PendingUpdate update) {
     noteBytes += update.formatEntry().getBytes(UTF_8).length;
     idCount += update.getChange().getIdCount();
-    if (sources.add(update.options.source())) {
-      annotationLength += update.options.source().length() + 1;
-    }
+    annotationLength += getAnnotationLength(update);
+    sources.add(update.options.source());
     updates.add(update);
+  }
+
+  private int getAnnotationLength(PendingUpdate update) {
+    String source = update.options.source();
+    return update.getTokenName().length()
+        + 2
+        + (sources.contains(source) ? 0 : source.length() + 1);
   }
 
   private List<PendingUpdate> listPending() {
@@ -217,7 +225,13 @@ public final class UpdateBatch {
       LockedBase base, List<PendingUpdate> accepted, IdUpdate sum, Consumer<Pointer> guard) {
     publisher.loadIndex.createMarker();
     List<LoadOptions> allOptions = accepted.stream().map(update -> update.options).toList();
-    boolean hasOneMode = allOptions.stream().map(LoadOptions::notes).distinct().count() == 1;
+    Map<String, String> notes = new HashMap<>(allOptions.getFirst().notes());
+    allOptions.forEach(options -> notes.entrySet().retainAll(options.notes().entrySet()));
+    String tokenNames =
+        TokenNames.formatNote(accepted.stream().map(PendingUpdate::getTokenName).toList());
+    if (!tokenNames.isEmpty()) {
+      notes.put(TokenNames.NOTE, tokenNames);
+    }
     var options =
         new LoadOptions(
             null,
@@ -227,7 +241,7 @@ public final class UpdateBatch {
                 .map(LoadOptions::source)
                 .distinct()
                 .collect(Collectors.joining(" ")),
-            hasOneMode ? allOptions.getFirst().notes() : accepted.getFirst().getSharedNotes(),
+            notes,
             true,
             allOptions.stream().anyMatch(LoadOptions::overridePolicy),
             false,

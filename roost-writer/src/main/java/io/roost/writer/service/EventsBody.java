@@ -4,6 +4,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
 import io.roost.storage.metadata.Events;
 import io.roost.writer.EventTimes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -45,6 +46,10 @@ final class EventsBody {
               EventTimes.parseTime(name + ".as_of", event.get("as_of").asString("")),
               action.equals("add"));
     }
+  }
+
+  boolean hasRemoval() {
+    return !Arrays.stream(stamps).allMatch(Events::isAddition);
   }
 
   Events getEvents() {

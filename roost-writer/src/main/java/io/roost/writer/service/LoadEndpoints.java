@@ -6,10 +6,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.Right;
 import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
@@ -124,6 +126,10 @@ final class LoadEndpoints {
     }
     String query = body.path("q").asString();
     String lastSeen = body.path("last_seen").asString("");
+    request.principal().checkRead(Expression.parse(query));
+    if (!lastSeen.isEmpty()) {
+      request.principal().checkRead(Expression.parse(lastSeen));
+    }
     LoadOptions options = preconditions.checkLoad(request, parseOptions(request, false), true);
     Long rowCount = request.getCount("expect_rows");
     return runLoad(
@@ -144,6 +150,9 @@ final class LoadEndpoints {
   /** Events are idempotent and ordered by their times, so they need no precondition. */
   Map<String, ?> publishEvents(SegmentRequest request) {
     var body = new EventsBody(request.readJsonBody(EventsBody.MAX_LENGTH));
+    if (body.hasRemoval()) {
+      request.checkRight(Right.WRITE);
+    }
     // Whether a removal empties the segment depends on the order of delivery.
     LoadOptions options = parseOptions(request, false).withAllowEmpty(true);
     long startNanos = System.nanoTime();
@@ -194,12 +203,13 @@ final class LoadEndpoints {
             caller.checkNoSurplus();
           }
         };
+    String tokenName = request.principal().getName();
     return new LoadOptions(
         base,
         request.getCount("start_version"),
         request.parameters().getOptional("load_id"),
         Objects.requireNonNullElse(request.parameters().getOptional("source"), "http"),
-        Map.of(),
+        tokenName.isEmpty() ? Map.of() : Map.of(TokenNames.NOTE, tokenName),
         request.getFlag("allow_empty"),
         request.getFlag("override_policy"),
         request.getFlag("allow_removals"),

@@ -1,5 +1,6 @@
 package io.roost.writer.service;
 
+import io.roost.protocol.Right;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -8,10 +9,15 @@ import java.util.stream.Stream;
 /**
  * An endpoint and the query parameters that it accepts.
  *
+ * @param rights the caller needs one of these on the segment. {@link SegmentRequest#checkRights}
+ *     adds those of parameters, and the handler those of the body.
  * @param handler returns the fields of the response
  */
 record Route(
-    Kind kind, Function<SegmentRequest, Map<String, ?>> handler, List<String> parameterNames) {
+    Kind kind,
+    List<Right> rights,
+    Function<SegmentRequest, Map<String, ?>> handler,
+    List<String> parameterNames) {
   /** Selects the limit that admits a request. For an upload, its parameters decide. */
   enum Kind {
     UPLOAD,
@@ -21,9 +27,13 @@ record Route(
   }
 
   static Route ofLoad(
-      Kind kind, Function<SegmentRequest, Map<String, ?>> handler, String... parameterNames) {
+      Kind kind,
+      List<Right> rights,
+      Function<SegmentRequest, Map<String, ?>> handler,
+      String... parameterNames) {
     return new Route(
         kind,
+        rights,
         handler,
         Stream.concat(
                 Stream.of(parameterNames),

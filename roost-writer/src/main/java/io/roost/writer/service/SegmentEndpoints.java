@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Principal;
+import io.roost.protocol.Right;
 import io.roost.protocol.SegmentNames;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
@@ -36,6 +38,11 @@ final class SegmentEndpoints {
   private static final Pattern PATH =
       Pattern.compile("/v1/segments/([^/]*)(/[^/]+)?(?:(?<=/loads)/(.+))?", Pattern.DOTALL);
   private static final int MAX_HISTORY_LIMIT = 1000;
+  private static final List<Right> READ = List.of(Right.READ);
+  private static final List<Right> ADD = List.of(Right.ADD);
+  private static final List<Right> WRITE = List.of(Right.WRITE);
+  private static final List<Right> ADMIN = List.of(Right.ADMIN);
+  private static final List<Right> ANY_RIGHT = List.of(Right.values());
 
   /** 35 years. A greater age selects the same version, and would overflow in nanoseconds. */
   private static final long MAX_AGE_MILLIS = 1L << 40;
@@ -57,6 +64,7 @@ final class SegmentEndpoints {
             "PUT /v1/segments/{name}",
             Route.ofLoad(
                 Route.Kind.UPLOAD,
+                ADD,
                 loads::publishBody,
                 "format",
                 "column",
@@ -72,10 +80,11 @@ final class SegmentEndpoints {
                 "allow_removals",
                 "dry_run"),
             "DELETE /v1/segments/{name}",
-            Route.ofLoad(Route.Kind.OTHER, loads::deleteSegment),
+            Route.ofLoad(Route.Kind.OTHER, WRITE, loads::deleteSegment),
             "POST /v1/segments/{name}/freeze",
             Route.ofLoad(
                 Route.Kind.OTHER,
+                WRITE,
                 loads::freezeQuery,
                 "as_of",
                 "expect_rows",
@@ -84,30 +93,36 @@ final class SegmentEndpoints {
                 "dry_run"),
             "POST /v1/segments/{name}/events",
             new Route(
-                Route.Kind.EVENTS, loads::publishEvents, List.of("override_policy", "source")),
+                Route.Kind.EVENTS, ADD, loads::publishEvents, List.of("override_policy", "source")),
             "POST /v1/segments/{name}/rollback",
-            Route.ofLoad(Route.Kind.OTHER, loads::rollBackSegment, "version"),
+            Route.ofLoad(Route.Kind.OTHER, WRITE, loads::rollBackSegment, "version"),
             "DELETE /v1/segments/{name}/loads/{load_id}",
-            new Route(Route.Kind.SMALL, this::cancelLoad, List.of()),
+            new Route(Route.Kind.SMALL, ADD, this::cancelLoad, List.of()),
             "GET /v1/segments/{name}/version",
             new Route(
                 Route.Kind.SMALL,
+                ANY_RIGHT,
                 this::readVersion,
                 List.of("age_ms", "min_version", "max_version", "load_id", "mode")),
             "GET /v1/segments/{name}/history",
-            new Route(Route.Kind.OTHER, this::readHistory, List.of("limit", "cursor")),
+            new Route(Route.Kind.OTHER, READ, this::readHistory, List.of("limit", "cursor")),
             "GET /v1/segments/{name}/policy",
-            new Route(Route.Kind.OTHER, this::readPolicy, List.of()),
+            new Route(Route.Kind.OTHER, ANY_RIGHT, this::readPolicy, List.of()),
             "PATCH /v1/segments/{name}/policy",
             new Route(
                 Route.Kind.OTHER,
+                ADMIN,
                 this::updatePolicy,
                 List.of("revision", "max_removed_share", "retention_seconds", "event_time")));
   }
 
   /** Returns null if no route matches. */
   @Nullable SegmentRequest matchRequest(
-      HttpRequest head, QueryParameters parameters, InputStream body, Caller caller) {
+      HttpRequest head,
+      QueryParameters parameters,
+      InputStream body,
+      Caller caller,
+      Principal principal) {
     Matcher path = PATH.matcher(parameters.getPath());
     if (!path.matches()) {
       return null;
@@ -135,6 +150,7 @@ final class SegmentEndpoints {
         content,
         digest,
         caller,
+        principal,
         System.nanoTime());
   }
 

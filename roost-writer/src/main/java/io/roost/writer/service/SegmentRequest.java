@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Principal;
+import io.roost.protocol.Right;
 import io.roost.server.QueryParameters;
 import io.roost.writer.EventTimes;
 import java.io.InputStream;
@@ -33,9 +35,35 @@ record SegmentRequest(
     InputStream body,
     MessageDigest digest,
     Caller caller,
+    Principal principal,
     long arrivalNanos) {
   private static final int MAX_SMALL_ADDITION_LENGTH = 16 << 10;
   static final int MAX_JSON_LENGTH = 384 << 10;
+
+  /** Throws {@code permission_denied} unless the token allows the route and the parameters. */
+  void checkRights() {
+    if (route.kind() == Route.Kind.UPLOAD && !getMode().equals("add")) {
+      checkRight(Right.WRITE);
+    }
+    if (route.rights().stream().noneMatch(right -> principal.hasRight(right, segment))) {
+      checkRight(route.rights().getFirst());
+    }
+    // The store records the start version of a load id.
+    if (parameters.getOptional("load_id") != null) {
+      checkRight(Right.ADD);
+    }
+    // A preview has samples of the segment's ids.
+    if (getFlag("dry_run")) {
+      checkRight(Right.READ);
+    }
+    if (getFlag("override_policy")) {
+      checkRight(Right.ADMIN);
+    }
+  }
+
+  void checkRight(Right right) {
+    principal.checkRight(right, segment);
+  }
 
   /** Returns whether the request needs little memory while it waits. */
   boolean isSmall() {

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.HttpResponses;
@@ -29,6 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Authenticates and admits the writer's requests, and reports their errors. Thread-safe. */
 final class WriterApi {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
+  private static final Principal ANONYMOUS = new Principal("", Map.of());
   private static final Map<String, String> PARAMETERS_BY_OPTION =
       Map.ofEntries(
           Map.entry("--allow-empty", "allow_empty=true"),
@@ -82,8 +84,9 @@ final class WriterApi {
         throw Arguments.createError("The HTTP request line or headers are malformed or too long");
       }
       var parameters = new QueryParameters(request.uri());
+      Principal principal = ANONYMOUS;
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
-        token.authenticate(request);
+        principal = token.authenticate(request);
         if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
           throw StoreIdentity.createPendingError();
         }
@@ -96,7 +99,7 @@ final class WriterApi {
             };
         StoreIdentity.checkClientId(clientId, storeId);
       }
-      startCall(request, parameters, body, caller, identifiedResponder);
+      startCall(request, parameters, body, caller, principal, identifiedResponder);
     } catch (RuntimeException failure) {
       identifiedResponder.accept(reportFailure(RoostException.from(failure)));
     }
@@ -107,14 +110,17 @@ final class WriterApi {
       QueryParameters parameters,
       RequestBody body,
       Caller caller,
+      Principal principal,
       Consumer<FullHttpResponse> responder) {
-    SegmentRequest call = endpoints.matchRequest(request, parameters, body, caller);
+    SegmentRequest call = endpoints.matchRequest(request, parameters, body, caller, principal);
     if (call == null) {
       VirtualThreads.startThread(() ->
           responder.accept(
-              createResponse(() -> serveMonitoring(request.method(), parameters.getPath()))));
+              createResponse(
+                  () -> serveMonitoring(request.method(), parameters.getPath(), principal))));
       return;
     }
+    call.checkRights();
     boolean isSmall = call.isSmall();
     admission.admitLoad(isSmall);
     VirtualThreads.startThread(() -> {
@@ -140,7 +146,7 @@ final class WriterApi {
         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8));
   }
 
-  private FullHttpResponse serveMonitoring(HttpMethod method, String path) {
+  private FullHttpResponse serveMonitoring(HttpMethod method, String path, Principal principal) {
     return switch ((method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method) + " " + path) {
       case "GET /healthz" ->
           HttpResponses.createJson(json -> json.writeStringProperty("status", "alive"));
@@ -152,9 +158,11 @@ final class WriterApi {
         }
         yield HttpResponses.createJson(json -> json.writeStringProperty("status", "ready"));
       }
-      case "GET /metrics" ->
-          HttpResponses.create(
-              HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.renderText());
+      case "GET /metrics" -> {
+        principal.checkMonitoring();
+        yield HttpResponses.create(
+            HttpResponseStatus.OK, PrometheusTextFormatWriter.CONTENT_TYPE, metrics.renderText());
+      }
       default ->
           throw Arguments.createError(
               "A writer has no endpoint "
