@@ -126,7 +126,7 @@ final class Recorder {
   }
 
   /** Only the first few are described, because a collapsed fleet fails 100,000 calls a second. */
-  private void recordProblem(Outcome outcome, long timeNanos, Supplier<String> description) {
+  void recordProblem(Outcome outcome, long timeNanos, Supplier<String> description) {
     long count = recordOutcome(outcome);
     if (isMeasured(timeNanos)) {
       count = measuredOutcomes.merge(outcome, 1L, Long::sum);

@@ -41,12 +41,14 @@ final class Verifier {
     long[] versions = verifyVersions(query, sentNanos, answer.versions());
     for (int index = 0; index < ids.length; index++) {
       boolean member = answer.members()[index];
-      if (member != query.contains(versions, ids[index])) {
+      long id = ids[index];
+      if (member != query.contains(versions, id)) {
         recorder.recordProblem(
             Outcome.WRONG_ANSWER,
             sentNanos,
-            "%s is %s for id %s on %s"
-                .formatted(query.expression(), member, ids[index], answer.versions()));
+            () ->
+                "%s is %s for id %s on %s"
+                    .formatted(query.expression(), member, id, answer.versions()));
       }
     }
   }
