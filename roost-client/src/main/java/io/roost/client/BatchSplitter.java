@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class BatchSplitter {
   /** A table takes up to 128 KiB. */
-  private static final int MAX_TABLE_COUNT = 64;
+  private static final int MAX_TABLE_COUNT = 256;
 
   private static final int KEY_COUNT = 1 << 16;
   private static final int ROW_LENGTH = 1 << 8;

@@ -20,7 +20,7 @@ record ExpressionChecks(QueryDispatcher dispatcher, TrackedExpression tracked)
 
   @Override
   public Query createQuery() {
-    return tracked.createQuery().withAcknowledgement();
+    return tracked.createCheckQuery();
   }
 
   @Override
@@ -39,6 +39,11 @@ record ExpressionChecks(QueryDispatcher dispatcher, TrackedExpression tracked)
   @Override
   public void recordAnswers(int count) {
     dispatcher.context.recordReplies(RequestClass.CHECK, count);
+  }
+
+  @Override
+  public boolean hasHedgeToken() {
+    return dispatcher.context.hasHedgeToken(RequestClass.CHECK);
   }
 
   @Override

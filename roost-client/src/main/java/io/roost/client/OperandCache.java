@@ -29,8 +29,8 @@ final class OperandCache {
   SegmentPlacement[] locateOperands(TrackedExpression tracked) {
     int index = tracked.serialNumber & (ENTRY_COUNT - 1);
     Entry entry = entries[index];
-    if (entry == null || !entry.tracked.equals(tracked) || !tracked.hasLayouts(entry.layouts)) {
-      int[] layouts = tracked.getLayouts();
+    int[] layouts = tracked.getLayouts();
+    if (entry == null || !entry.tracked.equals(tracked) || !Arrays.equals(layouts, entry.layouts)) {
       var operands = new SegmentPlacement[layouts.length];
       Arrays.setAll(
           operands, i -> placement.locateSegment(tracked.expression.getSegment(i), layouts[i]));

@@ -92,8 +92,8 @@ public final class QueryResult<T> {
     return new QueryResult<>(expression, versions, newValue);
   }
 
-  /** Returns the versions by segment index. */
-  long[] toVersionNumbers() {
+  /** Returns the values of {@link #getVersions} in a new array, which is cheaper than the map. */
+  public long[] toVersionNumbers() {
     return versions.toVersionNumbers();
   }
 

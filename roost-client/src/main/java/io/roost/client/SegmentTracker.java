@@ -28,23 +28,6 @@ final class SegmentTracker {
   static final class SegmentState {
     volatile TaggedVersion version = NO_VERSION;
     volatile int layout = PartitionScheme.SINGLE_PARTITION;
-
-    void recordVersion(long number, long tag, int seenLayout) {
-      long knownNumber = version.number();
-      if (number > knownNumber) {
-        raiseVersion(new TaggedVersion(number, tag), seenLayout);
-      } else if (number == knownNumber && seenLayout != layout) {
-        // Readers of different releases encode the same version's layout differently.
-        layout = seenLayout;
-      }
-    }
-
-    private synchronized void raiseVersion(TaggedVersion seen, int seenLayout) {
-      if (seen.number() > version.number()) {
-        layout = seenLayout;
-        version = seen;
-      }
-    }
   }
 
   final boolean sendsLastSeenVersions;
@@ -54,6 +37,9 @@ final class SegmentTracker {
   private final AtomicInteger expressionCount = new AtomicInteger();
   private final AtomicLong cachedBytes = new AtomicLong();
   private volatile OperandCache operandCache = new OperandCache(Assignment.EMPTY.serving());
+
+  /** Odd while a state changes. So an even value that has not changed proves that no state has. */
+  private volatile long changeCount;
 
   SegmentTracker(boolean sendsLastSeenVersions) {
     this.sendsLastSeenVersions = sendsLastSeenVersions;
@@ -85,6 +71,30 @@ final class SegmentTracker {
     return cache;
   }
 
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  void recordVersion(SegmentState state, long number, long tag, int layout) {
+    long knownNumber = state.version.number();
+    // Readers of different releases encode the same version's layout differently.
+    if (number > knownNumber || (number == knownNumber && layout != state.layout)) {
+      changeState(state, new TaggedVersion(number, tag), layout);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes changeCount.
+  private synchronized void changeState(SegmentState state, TaggedVersion version, int layout) {
+    changeCount++;
+    if (version.number() >= state.version.number()) {
+      state.layout = layout;
+    }
+    if (version.number() > state.version.number()) {
+      state.version = version;
+    }
+    changeCount++;
+  }
+
   @Nullable SegmentState findState(String segment) {
     return states.get(segment);
   }
@@ -95,7 +105,10 @@ final class SegmentTracker {
 
   /** Records a tombstone, so that a lagging reader cannot serve the deleted content again. */
   void recordDeletion(String segment, long version) {
-    getOrCreateState(segment)
-        .recordVersion(version, TaggedVersion.TOMBSTONE_TAG, PartitionScheme.SINGLE_PARTITION);
+    recordVersion(
+        getOrCreateState(segment),
+        version,
+        TaggedVersion.TOMBSTONE_TAG,
+        PartitionScheme.SINGLE_PARTITION);
   }
 }

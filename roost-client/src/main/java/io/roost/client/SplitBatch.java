@@ -79,13 +79,14 @@ final class SplitBatch extends CompletableFuture<QueryResult<boolean[]>> {
     // The last callback may replace the elements of partCalls.
     for (var call : List.copyOf(partCalls)) {
       var unused =
-          call.whenComplete((result, failure) -> {
+          call.handle((result, failure) -> {
             if (failure != null && !(isExact && isVersionError(failure))) {
               completeExceptionally(failure);
               cancelCalls();
             } else if (remainingCount.decrementAndGet() == 0) {
               finishRound(isExact);
             }
+            return true;
           });
     }
   }
@@ -146,12 +147,7 @@ final class SplitBatch extends CompletableFuture<QueryResult<boolean[]>> {
   private void sendWholeBatch() {
     var unused =
         registerCall(wholeSender.get())
-            .whenComplete((result, failure) -> {
-              if (failure == null) {
-                complete(result);
-              } else {
-                completeExceptionally(failure);
-              }
-            });
+            .handle((result, failure) ->
+                failure == null ? complete(result) : completeExceptionally(failure));
   }
 }

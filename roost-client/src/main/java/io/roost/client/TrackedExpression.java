@@ -8,7 +8,6 @@ import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReplyVersions;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,26 @@ final class TrackedExpression {
 
   /** Threads may race to create it, which only keeps their first checks from merging. */
   private @Nullable ExpressionChecks checks;
+
+  private volatile @Nullable Snapshot snapshot;
+
+  /** A copy of the segments' states, which spares a check two cache misses for each of them. */
+  private static final class Snapshot {
+    final long[] versionsAndTags;
+    final int[] layouts;
+    final Query query;
+    final Query checkQuery;
+
+    /** A {@link SegmentTracker#getChangeCount} at which this copy was exact, or -1. */
+    volatile long changeCount = -1;
+
+    Snapshot(long[] versionsAndTags, int[] layouts, Query query) {
+      this.versionsAndTags = versionsAndTags;
+      this.layouts = layouts;
+      this.query = query;
+      this.checkQuery = query.withAcknowledgement();
+    }
+  }
 
   TrackedExpression(SegmentTracker tracker, Expression expression, int serialNumber) {
     this.tracker = tracker;
@@ -51,53 +70,92 @@ final class TrackedExpression {
 
   /** Returns a query with the versions that the client has seen so far. */
   Query createQuery() {
-    int count = tracker.sendsLastSeenVersions ? segmentCount : 0;
-    long[] versionsAndTags = new long[2 * count];
-    for (int i = 0; i < count; i++) {
-      SegmentState state = findState(i);
-      TaggedVersion seen = state == null ? SegmentTracker.NO_VERSION : state.version;
-      long pinned = hasPins ? expression.getPinnedVersion(i) : 0;
-      // A pin that is not lower becomes the last-seen version, so it must descend from this one.
-      if (pinned == 0 || seen.number() <= pinned) {
-        versionsAndTags[i] = seen.number();
-        versionsAndTags[count + i] = seen.tag();
-      }
-    }
-    return Query.withTaggedMinimumVersions(text, versionsAndTags);
+    return getSnapshot().query;
   }
 
-  void recordVersions(ReplyVersions versions) {
+  /** As {@link #createQuery}, and asks for an acknowledgement. */
+  Query createCheckQuery() {
+    return getSnapshot().checkQuery;
+  }
+
+  /** Returns each segment's layout. The caller must not change the array. */
+  int[] getLayouts() {
+    return getSnapshot().layouts;
+  }
+
+  private Snapshot getSnapshot() {
+    long changeCount = tracker.getChangeCount();
+    Snapshot known = snapshot;
+    if (known != null && known.changeCount == changeCount) {
+      return known;
+    }
+    if (known == null || !isCurrent(known)) {
+      known = createSnapshot();
+      snapshot = known;
+    }
+    if (changeCount % 2 == 0) {
+      known.changeCount = changeCount;
+    }
+    return known;
+  }
+
+  private boolean isCurrent(Snapshot known) {
     for (int i = 0; i < segmentCount; i++) {
       SegmentState state = findState(i);
-      if (state == null) {
-        state = tracker.getOrCreateState(expression.getSegment(i));
-      }
-      state.recordVersion(versions.getVersionNumber(i), versions.getTag(i), versions.getLayout(i));
-    }
-  }
-
-  SegmentPlacement[] locateOperands(Placement placement) {
-    return tracker.getOperandCache(placement).locateOperands(this);
-  }
-
-  int[] getLayouts() {
-    int[] layouts = new int[segmentCount];
-    Arrays.setAll(layouts, this::getLayout);
-    return layouts;
-  }
-
-  boolean hasLayouts(int[] layouts) {
-    for (int i = 0; i < layouts.length; i++) {
-      if (getLayout(i) != layouts[i]) {
+      if (state != null
+          && (state.version.number() != known.versionsAndTags[i]
+              || state.layout != known.layouts[i])) {
         return false;
       }
     }
     return true;
   }
 
-  private int getLayout(int segmentIndex) {
-    SegmentState state = findState(segmentIndex);
-    return state == null ? PartitionScheme.SINGLE_PARTITION : state.layout;
+  private Snapshot createSnapshot() {
+    long[] seen = new long[2 * segmentCount];
+    int[] layouts = new int[segmentCount];
+    for (int i = 0; i < segmentCount; i++) {
+      SegmentState state = findState(i);
+      TaggedVersion version = state == null ? SegmentTracker.NO_VERSION : state.version;
+      seen[i] = version.number();
+      seen[segmentCount + i] = version.tag();
+      layouts[i] = state == null ? PartitionScheme.SINGLE_PARTITION : state.layout;
+    }
+    long[] sent = tracker.sendsLastSeenVersions ? omitVersionsAbovePins(seen) : new long[0];
+    return new Snapshot(seen, layouts, Query.withTaggedMinimumVersions(text, sent).withEncoding());
+  }
+
+  /** A pin that is not lower becomes the last-seen version, so it must descend from that. */
+  private long[] omitVersionsAbovePins(long[] versionsAndTags) {
+    long[] result = hasPins ? versionsAndTags.clone() : versionsAndTags;
+    for (int i = 0; hasPins && i < segmentCount; i++) {
+      long pinned = expression.getPinnedVersion(i);
+      if (pinned != 0 && result[i] > pinned) {
+        result[i] = 0;
+        result[segmentCount + i] = 0;
+      }
+    }
+    return result;
+  }
+
+  void recordVersions(ReplyVersions versions) {
+    // No state is older than a snapshot of it.
+    Snapshot known = snapshot;
+    for (int i = 0; i < segmentCount; i++) {
+      long number = versions.getVersionNumber(i);
+      int layout = versions.getLayout(i);
+      if (known == null || number != known.versionsAndTags[i] || layout != known.layouts[i]) {
+        SegmentState state = findState(i);
+        if (state == null) {
+          state = tracker.getOrCreateState(expression.getSegment(i));
+        }
+        tracker.recordVersion(state, number, versions.getTag(i), layout);
+      }
+    }
+  }
+
+  SegmentPlacement[] locateOperands(Placement placement) {
+    return tracker.getOperandCache(placement).locateOperands(this);
   }
 
   private @Nullable SegmentState findState(int segmentIndex) {

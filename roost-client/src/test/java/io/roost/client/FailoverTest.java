@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,6 +78,33 @@ class FailoverTest {
         IntStream.range(0, 100).mapToObj(id -> client.containsAsync(segment, id)).toList();
     assertThat(results)
         .allSatisfy(result -> assertThat(result.join().getVersion(segment)).isEqualTo(2));
+  }
+
+  @Test
+  void leavesFewExpiredChecksInTheSocketsOfAPausedReader() {
+    try (var reader = new FakeReader("reader-2");
+        var direct =
+            reader.createClientBuilder().setCheckTimeout(Duration.ofSeconds(1)).connect()) {
+      reader.fault = Fault.PAUSED;
+      List<CompletableFuture<?>> checks = new ArrayList<>();
+      for (int i = 0; i < 3000; i++) {
+        checks.add(direct.containsEachAsync("a", new long[500]));
+      }
+      checks.forEach(check -> assertThat(check).failsWithin(Duration.ofSeconds(30)));
+
+      assertThat(reader.ignoredByteCount).hasValueLessThan(500_000);
+    }
+  }
+
+  @Test
+  void answersMoreChecksThanTheWindowsHold() {
+    try (var direct =
+        owner.createClientBuilder().setCheckTimeout(Duration.ofMinutes(1)).connect()) {
+      var checks =
+          IntStream.range(0, 3000).mapToObj(i -> direct.containsEachAsync("a", new long[500]));
+      assertThat(checks.toList())
+          .allSatisfy(check -> assertThat(check.join().getValue()).hasSize(500).containsOnly(true));
+    }
   }
 
   @Test

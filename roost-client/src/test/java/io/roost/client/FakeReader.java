@@ -69,6 +69,10 @@ final class FakeReader implements AutoCloseable {
   final BlockingQueue<Integer> cancelledRequestIds = new LinkedBlockingQueue<>();
   final Queue<RoostException> nextErrors = new ConcurrentLinkedQueue<>();
   final AtomicInteger connectionCount = new AtomicInteger();
+
+  /** The bytes that have arrived while this reader was paused. */
+  final AtomicInteger ignoredByteCount = new AtomicInteger();
+
   volatile Fault fault = Fault.NONE;
   volatile Assignment assignment = Assignment.EMPTY;
   volatile boolean ignoresNextConnection;
@@ -115,6 +119,12 @@ final class FakeReader implements AutoCloseable {
 
   private final class RequestHandler extends ByteToMessageDecoder {
     private final RequestFrame frame = new RequestFrame();
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+      ignoredByteCount.addAndGet(fault == Fault.PAUSED ? ((ByteBuf) input).readableBytes() : 0);
+      super.channelRead(context, input);
+    }
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) {

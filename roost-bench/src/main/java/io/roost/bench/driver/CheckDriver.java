@@ -6,7 +6,6 @@ import io.roost.bench.report.Timing;
 import io.roost.bench.workload.CheckRequest;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -52,20 +51,28 @@ final class CheckDriver {
       run.recorder.recordFailedCheck(request, new RoostException(ErrorCode.OVERLOADED, message));
       return;
     }
-    // The oracle's time for a batch would delay the other replies of the client's I/O thread.
-    Executor verification = request.ids().length == 1 ? Runnable::run : ForkJoinPool.commonPool();
     var _ =
         client
             .sendCheck(request.query(), request.ids())
-            .whenComplete((_, failure) -> {
+            .handle((answer, failure) -> {
               if (failure == null) {
-                run.recorder.recordCheck(request, run.clock.getNanos());
+                recordAnswer(request, sentNanos, answer);
               } else {
                 run.recorder.recordFailedCheck(request, failure);
                 pendingPermits.release();
               }
-            })
-            .thenAcceptAsync(answer -> verifyAnswer(request, sentNanos, answer), verification);
+              return true;
+            });
+  }
+
+  private void recordAnswer(CheckRequest request, long sentNanos, CheckAnswer answer) {
+    run.recorder.recordCheck(request, run.clock.getNanos());
+    if (request.ids().length == 1) {
+      verifyAnswer(request, sentNanos, answer);
+    } else {
+      // The oracle's time for a batch would delay the other replies of the client's I/O thread.
+      ForkJoinPool.commonPool().execute(() -> verifyAnswer(request, sentNanos, answer));
+    }
   }
 
   private void verifyAnswer(CheckRequest request, long sentNanos, CheckAnswer answer) {

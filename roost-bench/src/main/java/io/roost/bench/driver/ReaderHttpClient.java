@@ -54,6 +54,9 @@ public final class ReaderHttpClient implements AutoCloseable {
 
   private record SingleReply(boolean member, Map<String, Long> versions) {}
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record BatchReply(boolean[] members, Map<String, Long> versions) {}
+
   private final @Nullable String token;
   private final Map<HostPort, ChannelPool> pools = new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops =
@@ -70,7 +73,8 @@ public final class ReaderHttpClient implements AutoCloseable {
       String text = URLEncoder.encode(query.expression(), UTF_8);
       return fetchBody(reader, CHECK_PATH + "?q=" + text + "&id=" + ids[0])
           .thenApply(body -> JSON.readValue(body, SingleReply.class))
-          .thenApply(reply -> new CheckAnswer(reply.member, reply.versions));
+          .thenApply(reply ->
+              new CheckAnswer(reply.member, CheckAnswer.orderVersions(query, reply.versions)));
     }
     byte[] json = JSON.writeValueAsBytes(Map.of("q", query.expression(), "ids", ids));
     var request =
@@ -78,7 +82,10 @@ public final class ReaderHttpClient implements AutoCloseable {
             HttpVersion.HTTP_1_1, HttpMethod.POST, CHECK_PATH, Unpooled.wrappedBuffer(json));
     request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     HttpUtil.setContentLength(request, json.length);
-    return sendRequest(reader, request).thenApply(body -> JSON.readValue(body, CheckAnswer.class));
+    return sendRequest(reader, request)
+        .thenApply(body -> JSON.readValue(body, BatchReply.class))
+        .thenApply(reply ->
+            new CheckAnswer(reply.members, CheckAnswer.orderVersions(query, reply.versions)));
   }
 
   /** Returns the body of a 200 response. Any other status is a failure. */

@@ -6,6 +6,7 @@ import io.roost.bench.workload.Query;
 import io.roost.bench.workload.SyntheticSegment;
 import io.roost.storage.StorageEnvironment;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +39,8 @@ final class Verifier {
   }
 
   void verifyCheck(Query query, long[] ids, long sentNanos, CheckAnswer answer) {
-    long[] versions = verifyVersions(query, sentNanos, answer.versions());
+    long[] versions = answer.versions();
+    verifyVersions(query, sentNanos, versions);
     for (int index = 0; index < ids.length; index++) {
       boolean member = answer.members()[index];
       long id = ids[index];
@@ -47,15 +49,16 @@ final class Verifier {
             Outcome.WRONG_ANSWER,
             sentNanos,
             () ->
-                "%s is %s for id %s on %s"
-                    .formatted(query.expression(), member, id, answer.versions()));
+                "%s is %s for id %s on versions %s"
+                    .formatted(query.expression(), member, id, Arrays.toString(versions)));
       }
     }
   }
 
   /** The oracle needs up to seconds of CPU time, so it runs in {@link #finishCounts}. */
   void verifyCount(Query query, long sentNanos, long count, Map<String, Long> versionsByName) {
-    long[] versions = verifyVersions(query, sentNanos, versionsByName);
+    long[] versions = CheckAnswer.orderVersions(query, versionsByName);
+    verifyVersions(query, sentNanos, versions);
     deferredComparisons.add(() -> {
       long expected = countOracle.computeCount(query, versions);
       if (count != expected) {
@@ -73,26 +76,18 @@ final class Verifier {
         deferredComparisons, Runtime.getRuntime().availableProcessors(), Runnable::run);
   }
 
-  private long[] verifyVersions(Query query, long sentNanos, Map<String, Long> versionsByName) {
-    long[] versions = new long[query.operands().size()];
-    for (int index = 0; index < versions.length; index++) {
+  private void verifyVersions(Query query, long sentNanos, long[] versions) {
+    for (int index = 0; index < query.operands().size(); index++) {
       SyntheticSegment segment = query.operands().get(index);
-      versions[index] = versionsByName.getOrDefault(segment.getName(), 0L);
       long required = getRequiredVersion(segment, sentNanos);
       if (versions[index] < required) {
         recorder.recordProblem(
             Outcome.STALE_ANSWER,
             sentNanos,
-            "versions are "
-                + versionsByName
-                + ", expected "
-                + segment
-                + " at "
-                + required
-                + " or newer");
+            "%s has versions %s, expected %s at %s or newer"
+                .formatted(query.expression(), Arrays.toString(versions), segment, required));
       }
     }
-    return versions;
   }
 
   private long getRequiredVersion(SyntheticSegment segment, long sentNanos) {

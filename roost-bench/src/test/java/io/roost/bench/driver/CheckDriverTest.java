@@ -1,6 +1,5 @@
 package io.roost.bench.driver;
 
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bench.report.Interval;
@@ -39,7 +38,7 @@ class CheckDriverTest {
     return CompletableFuture.completedFuture(
         new CheckAnswer(
             query.contains(new long[] {1, 1, 1}, ids[0]) != wrong,
-            query.operands().stream().collect(toMap(SyntheticSegment::getName, _ -> 1L))));
+            query.operands().stream().mapToLong(_ -> 1).toArray()));
   }
 
   private Interval sendChecks(CheckClient client) {
@@ -68,7 +67,7 @@ class CheckDriverTest {
   @Test
   void everyIdOfABatchIsRecordedAndVerified() {
     long[] ids = {optedOut.getMember(0), optedOut.getMember(1), optedOut.getMember(2)};
-    var answer = new CheckAnswer(new boolean[] {true, true, false}, Map.of("opted-out", 1L));
+    var answer = new CheckAnswer(new boolean[] {true, true, false}, new long[] {1});
     var timeNanos = new AtomicLong();
 
     new CheckDriver(run, (_, _) -> CompletableFuture.completedFuture(answer))
@@ -91,7 +90,7 @@ class CheckDriverTest {
   @Test
   void replacedVersionIsStaleFromTwoSecondsAfterTheAcknowledgement() {
     long id = optedOut.getChangedIds(2)[0];
-    var oldAnswer = new CheckAnswer(optedOut.contains(1, id), Map.of("opted-out", 1L));
+    var oldAnswer = new CheckAnswer(optedOut.contains(1, id), 1);
     run.verifier.registerPublish(optedOut, 2, 0);
     run.verifier.registerPublish(optedOut, 3, Verifier.FRESHNESS_NANOS);
 
@@ -108,10 +107,7 @@ class CheckDriverTest {
     long id = optedOut.getChangedIds(2)[0];
 
     run.verifier.verifyCheck(
-        optedOutQuery,
-        new long[] {id},
-        0,
-        new CheckAnswer(optedOut.contains(1, id), Map.of("opted-out", 2L)));
+        optedOutQuery, new long[] {id}, 0, new CheckAnswer(optedOut.contains(1, id), 2));
 
     assertThat(result.findDisqualifications()).containsExactly(Outcome.WRONG_ANSWER);
   }

@@ -60,8 +60,10 @@ final class CheckQueue implements ConnectionScheduler.Submission {
       check.next = null;
       check = older;
     }
-    List<MergedChecks<?>> frames = new ArrayList<>();
-    var openFrames = new MergedChecks<?>[checks.length == 1 ? 1 : OPEN_FRAME_COUNT];
+    List<MergedChecks<?>> frames = new ArrayList<>(Math.min(checks.length, OPEN_FRAME_COUNT));
+    var openFrames =
+        new MergedChecks<?>
+            [Math.min(OPEN_FRAME_COUNT, Integer.highestOneBit(2 * checks.length + 1))];
     for (int i = 0; i < checks.length; i++) {
       int slot = System.identityHashCode(checks[i].source) & (openFrames.length - 1);
       if (openFrames[slot] == null || !openFrames[slot].tryAdd(checks[i])) {

@@ -28,6 +28,9 @@ public interface CheckSource<T> {
   /** Reports that the first attempts of {@code count} checks were answered. */
   void recordAnswers(int count);
 
+  /** Returns false if the budget allows no hedge, so that an overdue check needs no call. */
+  boolean hasHedgeToken();
+
   /** Returns a call for {@code id} that has not been started. */
   HedgedCall<Reply<boolean[]>, T> createCall(int id, long deadlineNanos);
 }

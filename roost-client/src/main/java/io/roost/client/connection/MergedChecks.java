@@ -25,7 +25,7 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
 
   private final ReaderConnection connection;
   private final CheckSource<T> source;
-  private final List<SingleCheck<T>> checks = new ArrayList<>();
+  private final List<SingleCheck<T>> checks = new ArrayList<>(1);
   private final int maxCheckCount;
   private long earliestDeadlineNanos;
   private long latestDeadlineNanos;
@@ -133,7 +133,9 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
 
   @Override
   public void onOverdue() {
-    notifyAttempts(CallListener::onOverdue);
+    if (source.hasHedgeToken()) {
+      notifyAttempts(CallListener::onOverdue);
+    }
   }
 
   @Override
@@ -174,7 +176,7 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
     while (doneCount < checks.size() && checks.get(doneCount).isDone()) {
       doneCount++;
     }
-    if (doneCount == checks.size() && call != null && !call.isUnacknowledged) {
+    if (doneCount == checks.size() && call != null && !call.isUnacknowledged()) {
       connection.cancel(call);
     }
   }

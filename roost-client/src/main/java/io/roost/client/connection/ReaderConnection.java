@@ -1,8 +1,6 @@
 package io.roost.client.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import io.roost.client.rpc.FailureDetector;
 import io.roost.client.rpc.FleetLatency;
 import io.roost.protocol.ErrorCode;
@@ -13,10 +11,7 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,26 +38,17 @@ final class ReaderConnection {
   /** The id of HELLO, of pings, and of the error that a reader sends before it closes. */
   private static final int CONTROL_REQUEST_ID = 0;
 
-  private static final int MAX_IDLE_CAPACITY = 256;
-
-  /** A frame costs a reader as much as this many more ids in it. */
-  private static final int IDS_PER_FRAME = 16;
-
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
 
   final AddressOrder addressOrder = new AddressOrder();
   final CheckQueue checkQueue = new CheckQueue(this);
 
-  private IntObjectMap<Call<?>> pendingCalls = new IntObjectHashMap<>();
-  private int peakCallCount;
-
-  // The unacknowledged checks in the order of sending: first the overdue ones, then the rest.
-  private Queue<Call<?>> overdueChecks = new ArrayDeque<>(0);
-  private Queue<Call<?>> recentChecks = new ArrayDeque<>(2);
+  private final PendingCalls pendingCalls = new PendingCalls();
+  private CheckWindow window = new CheckWindow();
+  private final ErrorDecoder errorDecoder = new ErrorDecoder();
 
   private @Nullable FrameSocket socket;
-  private int unacknowledgedLoad;
   private int lastRequestId;
   private boolean isMonitored;
 
@@ -79,9 +65,6 @@ final class ReaderConnection {
   private boolean isControlReplyPending;
   private long controlSentNanos;
 
-  /** No pending call has an earlier deadline. */
-  private long nextDeadlineNanos;
-
   ReaderConnection(ReaderEndpoint endpoint, ConnectionScheduler scheduler) {
     this.endpoint = endpoint;
     this.scheduler = scheduler;
@@ -94,11 +77,7 @@ final class ReaderConnection {
 
   /** Returns the work, in ids, that the reader has not begun. May be called from any thread. */
   int estimateBacklog() {
-    return unacknowledgedLoad + checkQueue.estimateLength();
-  }
-
-  private static int getLoad(Call<?> call) {
-    return IDS_PER_FRAME + call.request.getIdCount();
+    return window.getLoad() + checkQueue.estimateLength();
   }
 
   void send(Call<?> call, long nowNanos) {
@@ -108,23 +87,28 @@ final class ReaderConnection {
       return;
     }
     call.requestId = allocateRequestId(call.request.getIdCount());
-    if (Frames.requestsAcknowledgement(call.request)) {
-      call.sentNanos = nowNanos;
-      call.isUnacknowledged = true;
-      recentChecks.add(call);
-      unacknowledgedLoad += getLoad(call);
-    }
+    boolean isHeld = Frames.requestsAcknowledgement(call.request) && !window.add(call, nowNanos);
     registerCall(call, nowNanos);
+    if (isHeld) {
+      return;
+    }
     if (socket == null) {
       socket = new FrameSocket(this);
       socket.open();
       isEstablished = false;
       sendControlRequest(
           Requests.createHello(endpoint.options.tokens().getFirst(), endpoint.incarnation));
-    } else if (!socket.hasUnflushedRequests()) {
+    }
+    writeDeferred(call.requestId, call.request, call.context, nowNanos);
+  }
+
+  /** Writes a request that leaves at the end of the scheduler's batch. */
+  private void writeDeferred(
+      int requestId, Request<?> request, @Nullable RequestContext context, long nowNanos) {
+    if (socket != null && !socket.hasUnflushedRequests()) {
       scheduler.requestFlush(this);
     }
-    write(call.requestId, call.request, call.context, nowNanos);
+    write(requestId, request, context, nowNanos);
   }
 
   /** Returns an unused request id that {@code followerCount} more, all reserved, may follow. */
@@ -134,18 +118,13 @@ final class ReaderConnection {
       requestId = lastRequestId + 1;
       lastRequestId = requestId + followerCount;
     } while ((requestId <= CONTROL_REQUEST_ID && lastRequestId >= CONTROL_REQUEST_ID)
-        || pendingCalls.containsKey(toKey(requestId)));
+        || pendingCalls.find(requestId) != null);
     return requestId;
-  }
-
-  /** Scatters request ids, which would cluster in the hash map. No two have the same key. */
-  private static int toKey(int requestId) {
-    return Integer.reverseBytes(requestId * 0x9E3779B9);
   }
 
   /** Awaits the separate reply to a merged check. Throws if an old call still has that id. */
   void registerDeferredCall(Call<?> call, int requestId) {
-    if (pendingCalls.containsKey(toKey(requestId))) {
+    if (pendingCalls.find(requestId) != null) {
       throw new IllegalStateException("request id " + requestId + " is still in use");
     }
     call.requestId = requestId;
@@ -156,11 +135,7 @@ final class ReaderConnection {
     if (pendingCalls.isEmpty()) {
       idleStartNanos = nowNanos;
     }
-    if (pendingCalls.isEmpty() || call.context.deadline().isExpired(nextDeadlineNanos)) {
-      nextDeadlineNanos = call.context.deadline().nanos();
-    }
-    pendingCalls.put(toKey(call.requestId), call);
-    peakCallCount = Math.max(peakCallCount, pendingCalls.size());
+    pendingCalls.add(call);
     if (!isMonitored) {
       isMonitored = true;
       scheduler.startMonitoring(this);
@@ -195,20 +170,20 @@ final class ReaderConnection {
 
   /** Abandons {@code call}, and returns whether it was in flight. */
   boolean cancel(Call<?> call) {
-    boolean wasPending = !call.isCancelled && call.equals(pendingCalls.get(toKey(call.requestId)));
+    boolean wasActive = pendingCalls.deactivate(call);
     call.isCancelled = true;
-    if (wasPending && !call.isUnacknowledged) {
+    if (wasActive && call.windowState == CheckWindow.State.HELD) {
+      window.remove(call);
+      pendingCalls.remove(call);
+    } else if (wasActive && !call.isUnacknowledged()) {
       sendCancellation(call);
     }
-    return wasPending;
+    return wasActive;
   }
 
   private void sendCancellation(Call<?> call) {
-    pendingCalls.remove(toKey(call.requestId));
-    if (socket != null && !socket.hasUnflushedRequests()) {
-      scheduler.requestFlush(this);
-    }
-    write(call.requestId, Requests.CANCEL, null, 0);
+    pendingCalls.remove(call);
+    writeDeferred(call.requestId, Requests.CANCEL, null, 0);
   }
 
   void recordInput() {
@@ -223,7 +198,7 @@ final class ReaderConnection {
     if (type != FrameType.REPLY && type != FrameType.ERROR) {
       throw new IllegalStateException("frame type " + type + " is not a reply");
     }
-    Call<?> call = pendingCalls.get(toKey(requestId));
+    Call<?> call = pendingCalls.find(requestId);
     if (call != null) {
       handleResponse(call, input, frameOffset);
     } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
@@ -253,14 +228,10 @@ final class ReaderConnection {
   }
 
   private void handleResponse(Call<?> call, ByteBuf input, int frameOffset) {
-    if (call.isUnacknowledged) {
-      call.isUnacknowledged = false;
-      unacknowledgedLoad -= getLoad(call);
-      // Responses arrive in order, so the call is the first in its queue.
-      if (!overdueChecks.remove(call)) {
-        recentChecks.remove(call);
-      }
+    if (call.isUnacknowledged()) {
+      window.remove(call);
       recordResponseTime(call);
+      sendHeldChecks();
     }
     if (Frames.isAcknowledgement(input, frameOffset)) {
       if (call.isCancelled) {
@@ -271,8 +242,8 @@ final class ReaderConnection {
       return;
     }
     if (!call.isCancelled && Frames.getType(input, frameOffset) == FrameType.ERROR) {
-      RoostException error = Requests.readError(input);
-      if (error.getCode() == ErrorCode.STORE_UNAVAILABLE && shouldReconnect(call)) {
+      RoostException error = errorDecoder.decodeError(input);
+      if (error.getCode() == ErrorCode.STORE_UNAVAILABLE && shouldReconnect()) {
         fail(error);
         return;
       }
@@ -281,24 +252,30 @@ final class ReaderConnection {
       call.decodeReply(input, Frames.getEpoch(input, frameOffset));
     }
     // Removed last, so that a malformed reply fails its call together with the connection.
-    pendingCalls.remove(toKey(call.requestId));
+    pendingCalls.remove(call);
+  }
+
+  private void sendHeldChecks() {
+    Call<?> check;
+    while ((check = window.pollSendable(idleStartNanos)) != null) {
+      writeDeferred(check.requestId, check.request, check.context, idleStartNanos);
+    }
   }
 
   /**
    * A client's given address may be a load balancer, which sends a new connection to a ready
    * reader. Work that this reader has begun is not abandoned for that.
    */
-  private boolean shouldReconnect(Call<?> refused) {
+  private boolean shouldReconnect() {
     return endpoint.storeBinding != null
         && endpoint.incarnation == Member.ANY_INCARNATION
         && idleStartNanos - establishedNanos >= FailureDetector.STORE_FAILURE_NANOS
-        && pendingCalls.values().stream()
-            .allMatch(call -> call.isUnacknowledged || call.equals(refused));
+        && pendingCalls.size() == window.getCheckCount() + 1;
   }
 
   private void recordResponseTime(Call<?> call) {
-    if (call.sentNanos - establishedNanos >= 0) {
-      long responseNanos = idleStartNanos - call.sentNanos;
+    if (call.startNanos - establishedNanos >= 0) {
+      long responseNanos = idleStartNanos - call.startNanos;
       roundTripNanos = Math.min(roundTripNanos, responseNanos);
       endpoint.getFailureDetector().recordResponse(responseNanos, idleStartNanos);
     }
@@ -321,16 +298,14 @@ final class ReaderConnection {
 
   /** Handles whatever is due, and returns whether the connection still needs the timer. */
   boolean checkTimeouts(long nowNanos) {
-    if (!pendingCalls.isEmpty() && nowNanos - nextDeadlineNanos >= 0) {
-      expireCalls(nowNanos);
-    }
+    expireCalls(nowNanos);
     if (!pendingCalls.isEmpty()) {
       reportOverdueChecks(nowNanos);
       checkReadIdleTimeout(nowNanos);
     }
     isMonitored = !pendingCalls.isEmpty();
-    if (peakCallCount > MAX_IDLE_CAPACITY && pendingCalls.size() <= peakCallCount / 16) {
-      shrinkCollections();
+    if (pendingCalls.shrinkCapacity()) {
+      window.shrinkCapacity();
     }
     if (!isMonitored && endpoint.isRetired()) {
       close();
@@ -338,27 +313,20 @@ final class ReaderConnection {
     return isMonitored;
   }
 
-  /** Releases the capacity that a burst of calls has left. */
-  private void shrinkCollections() {
-    var calls = new IntObjectHashMap<Call<?>>();
-    calls.putAll(pendingCalls);
-    pendingCalls = calls;
-    overdueChecks = new ArrayDeque<>(overdueChecks);
-    recentChecks = new ArrayDeque<>(recentChecks);
-    peakCallCount = calls.size();
-  }
-
   /** Returns the time until {@link #checkTimeouts} has work, given that a call is pending. */
   long getTimerDelayNanos(long nowNanos) {
     long intervalNanos = getPingIntervalNanos();
     long idleDelayNanos = intervalNanos - getIdleNanos(nowNanos);
-    long delayNanos =
-        Math.min(nextDeadlineNanos - nowNanos, idleDelayNanos > 0 ? idleDelayNanos : intervalNanos);
-    Call<?> check = recentChecks.peek();
+    long delayNanos = idleDelayNanos > 0 ? idleDelayNanos : intervalNanos;
+    Call<?> earliest = pendingCalls.findEarliest();
+    if (earliest != null) {
+      delayNanos = Math.min(delayNanos, earliest.deadlineNanos - nowNanos);
+    }
+    Call<?> check = window.findOldestRecent();
     return check == null
         ? delayNanos
         : Math.min(
-            delayNanos, check.sentNanos + scheduler.fleetLatency.getHedgeDelayNanos() - nowNanos);
+            delayNanos, check.startNanos + scheduler.fleetLatency.getHedgeDelayNanos() - nowNanos);
   }
 
   private long getPingIntervalNanos() {
@@ -372,23 +340,21 @@ final class ReaderConnection {
   }
 
   private void expireCalls(long nowNanos) {
-    long shortestRemainingNanos = Long.MAX_VALUE / 2;
-    for (Call<?> call : copyPendingCalls()) {
-      long remainingNanos = call.context.deadline().getRemainingNanos(nowNanos);
-      if (remainingNanos > 0) {
-        shortestRemainingNanos = Math.min(shortestRemainingNanos, remainingNanos);
-      } else if (cancel(call)) {
-        call.listener.onFailure(createError("did not reply before the request's timeout"));
+    RoostException timeout = null;
+    Call<?> call;
+    while ((call = pendingCalls.findEarliest()) != null && nowNanos - call.deadlineNanos >= 0) {
+      if (timeout == null) {
+        timeout = createError("did not reply before the request's timeout");
       }
+      cancel(call);
+      call.listener.onFailure(timeout);
     }
-    nextDeadlineNanos = nowNanos + shortestRemainingNanos;
   }
 
   private void reportOverdueChecks(long nowNanos) {
     long hedgeDelayNanos = scheduler.fleetLatency.getHedgeDelayNanos();
     Call<?> check;
-    while ((check = recentChecks.peek()) != null && nowNanos - check.sentNanos >= hedgeDelayNanos) {
-      overdueChecks.add(recentChecks.remove());
+    while ((check = window.pollOverdue(nowNanos - hedgeDelayNanos)) != null) {
       if (nowNanos - idleStartNanos >= hedgeDelayNanos) {
         endpoint.getFailureDetector().setOverdue(true);
       }
@@ -409,21 +375,11 @@ final class ReaderConnection {
     } else if (idleNanos >= RECONNECT_NANOS) {
       fail(createError("sent nothing for " + idleNanos / 1_000_000 + " ms"));
     } else if (nowNanos - nextReportNanos >= 0) {
-      // The timer also fires for other connections, and a report visits every pending call.
+      // The timer also fires for other connections.
       nextReportNanos = nowNanos + idleNanos / 4;
+      endpoint.markUnresponsive();
       // Repeating a count elsewhere can read gigabytes, so it has the longest timeout.
-      reportUnresponsive(idleNanos >= FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS / 2);
-    }
-  }
-
-  private void reportUnresponsive(boolean includesCostlyCalls) {
-    endpoint.markUnresponsive();
-    for (Call<?> call : pendingCalls.values()) {
-      FrameType type = call.request.getType();
-      boolean isCostly = type == FrameType.COUNT || type == FrameType.SPLIT;
-      if (!call.isUnresponsiveReported && !call.isCancelled && (includesCostlyCalls || !isCostly)) {
-        call.isUnresponsiveReported = call.listener.onUnresponsive();
-      }
+      pendingCalls.reportUnresponsive(idleNanos >= FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS / 2);
     }
   }
 
@@ -449,12 +405,8 @@ final class ReaderConnection {
     }
     endpoint.getFailureDetector().setOverdue(false);
     if (!pendingCalls.isEmpty()) {
-      List<Call<?>> calls = copyPendingCalls();
-      calls.removeIf(call -> call.isCancelled);
-      pendingCalls.clear();
-      overdueChecks.clear();
-      recentChecks.clear();
-      unacknowledgedLoad = 0;
+      List<Call<?>> calls = pendingCalls.removeAll();
+      window = new CheckWindow();
       endpoint.markUnresponsive();
       calls.forEach(call -> call.listener.onFailure(error));
     }
@@ -466,9 +418,5 @@ final class ReaderConnection {
 
   RoostException createError(String problem) {
     return new UnreachableException(endpoint.getAddress(), problem, null);
-  }
-
-  private List<Call<?>> copyPendingCalls() {
-    return new ArrayList<>(pendingCalls.values());
   }
 }

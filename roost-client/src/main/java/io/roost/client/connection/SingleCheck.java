@@ -37,14 +37,10 @@ public final class SingleCheck<T> extends CompletableFuture<T> {
       HedgedCall<Reply<boolean[]>, T> created = source.createCall(id, deadlineNanos);
       attempt = created.adoptAttempt(reader, firstAttempt);
       call = created;
+      // Unlike whenComplete, handle wraps no failure in an exception with a stack trace.
       var unused =
-          created.whenComplete((result, failure) -> {
-            if (failure == null) {
-              complete(result);
-            } else {
-              completeExceptionally(failure);
-            }
-          });
+          created.handle((result, failure) ->
+              failure == null ? complete(result) : completeExceptionally(failure));
       if (isCancelled()) {
         created.cancel(false);
       }

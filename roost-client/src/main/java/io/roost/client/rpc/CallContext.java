@@ -13,6 +13,8 @@ import java.util.function.ObjLongConsumer;
 
 /** What the {@link HedgedCall}s of one process share. Thread-safe. */
 public final class CallContext {
+  private static final long TIMER_RESOLUTION_NANOS = 1_000_000;
+
   public final AttemptListener attemptListener;
   final long maxOutageNanos;
   final LongAdder failureCount = new LongAdder();
@@ -32,13 +34,15 @@ public final class CallContext {
    * @param maxOutageNanos the total backoff of one call for unavailable readers or store
    */
   public CallContext(AttemptListener attemptListener, long maxOutageNanos) {
-    this(
-        attemptListener,
-        maxOutageNanos,
-        System::nanoTime,
-        (task, delayNanos) ->
-            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-                .execute(task));
+    this(attemptListener, maxOutageNanos, System::nanoTime, CallContext::scheduleTask);
+  }
+
+  /** Rounds the due time up, so that the retries of an overload share the timer's wake-ups. */
+  private static void scheduleTask(Runnable task, long delayNanos) {
+    long roundingNanos = Math.floorMod(-System.nanoTime() - delayNanos, TIMER_RESOLUTION_NANOS);
+    CompletableFuture.delayedExecutor(
+            delayNanos + roundingNanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(task);
   }
 
   CallContext(
@@ -62,6 +66,10 @@ public final class CallContext {
   /** Credits the budget with replies that no {@link HedgedCall} has received. */
   public void recordReplies(RequestClass requestClass, int count) {
     getBudget(requestClass).recordReplies(count);
+  }
+
+  public boolean hasHedgeToken(RequestClass requestClass) {
+    return getBudget(requestClass).hasHedgeToken();
   }
 
   public long getNowNanos() {

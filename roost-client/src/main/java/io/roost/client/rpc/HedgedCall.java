@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,12 +177,13 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       CompletableFuture<T> result = Objects.requireNonNull(fallback).start(tried);
       attempt.setCall(() -> result.cancel(true));
       var unused =
-          result.whenComplete((value, failure) -> {
+          result.handle((value, failure) -> {
             if (failure == null) {
               completeCall(value);
             } else {
               handleFallbackFailure(attempt, RoostException.from(failure));
             }
+            return true;
           });
     } catch (RuntimeException failure) {
       handleFallbackFailure(attempt, RoostException.from(failure));
@@ -207,20 +209,36 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   }
 
   private synchronized List<Endpoint> listEndpoints() {
-    return attempts.stream().map(attempt -> attempt.endpoint).filter(Objects::nonNull).toList();
+    List<Endpoint> endpoints = new ArrayList<>(attempts.size());
+    for (Attempt attempt : attempts) {
+      if (attempt.endpoint != null) {
+        endpoints.add(attempt.endpoint);
+      }
+    }
+    return endpoints;
   }
 
-  private synchronized boolean hasStartedFallback() {
-    return attempts.stream().anyMatch(attempt -> attempt.endpoint == null);
+  /** A stream would allocate more than the rest of a refusal's handling. */
+  private synchronized boolean hasAttempt(Predicate<Attempt> condition) {
+    for (Attempt attempt : attempts) {
+      if (condition.test(attempt)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private synchronized boolean hasAttemptInFlight() {
-    return attempts.stream().anyMatch(attempt -> !attempt.isFinished);
+  private boolean hasStartedFallback() {
+    return hasAttempt(attempt -> attempt.endpoint == null);
+  }
+
+  private boolean hasAttemptInFlight() {
+    return hasAttempt(attempt -> !attempt.isFinished);
   }
 
   /** Such an attempt ends in a reply or in an event that starts the next one. */
-  private synchronized boolean hasResponsiveAttempt() {
-    return attempts.stream().anyMatch(attempt -> !attempt.isFinished && !attempt.isUnresponsive);
+  private boolean hasResponsiveAttempt() {
+    return hasAttempt(attempt -> !attempt.isFinished && !attempt.isUnresponsive);
   }
 
   private void cancelAttempts() {
@@ -246,6 +264,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     RoostException failure;
     synchronized (this) {
       attempt.isFinished = true;
+      // A call that waits for its retry must not retain the frame of this attempt.
+      attempt.call = null;
       if (!isFinal && hasResponsiveAttempt()) {
         attempts.remove(attempt);
         return;

@@ -105,6 +105,11 @@ final class RetryBudget {
     startWaiters();
   }
 
+  synchronized boolean hasHedgeToken() {
+    creditReplies();
+    return hedgeBalance >= REPLIES_PER_TOKEN;
+  }
+
   synchronized boolean tryAcquireHedge() {
     return tryTakeHedgeBalance(REPLIES_PER_TOKEN, 0);
   }

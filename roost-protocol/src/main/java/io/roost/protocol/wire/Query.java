@@ -2,9 +2,11 @@ package io.roost.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
 import io.roost.protocol.TaggedVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text of a valid expression and its versions by segment index. The versions may be omitted,
@@ -14,12 +16,18 @@ public final class Query {
   private final String expression;
   private final long[] versions;
   private final int flags;
+  private final byte @Nullable [] encoding;
 
   private Query(String expression, long[] versions, int flags) {
+    this(expression, versions, flags, null);
+  }
+
+  private Query(String expression, long[] versions, int flags, byte @Nullable [] encoding) {
     Arguments.checkRange("expression length", expression.length(), 0, Expression.MAX_LENGTH);
     this.expression = expression;
     this.versions = versions;
     this.flags = flags;
+    this.encoding = encoding;
   }
 
   /** Returns a query with last-seen versions, which do not apply to pinned segments. */
@@ -61,16 +69,23 @@ public final class Query {
 
   /** Returns this query with a request for {@link ReplyVersions#getTag}. */
   public Query withTags() {
-    return new Query(expression, versions, flags | Frames.REPLY_TAGS_FLAG);
+    return new Query(expression, versions, flags | Frames.REPLY_TAGS_FLAG, encoding);
   }
 
   /** Returns this check with a request to acknowledge it at once if its reply has to wait. */
   public Query withAcknowledgement() {
-    return new Query(expression, versions, flags | Frames.ACKNOWLEDGEMENT_FLAG);
+    return new Query(expression, versions, flags | Frames.ACKNOWLEDGEMENT_FLAG, encoding);
+  }
+
+  /** Returns this query in a form that is cheaper to send many times. */
+  public Query withEncoding() {
+    byte[] bytes = new byte[2 * Short.BYTES + expression.length() + versions.length * Long.BYTES];
+    writeTo(Unpooled.wrappedBuffer(bytes).clear());
+    return new Query(expression, versions, flags, bytes);
   }
 
   Query withMergedChecks() {
-    return new Query(expression, versions, flags | Frames.MERGED_CHECKS_FLAG);
+    return new Query(expression, versions, flags | Frames.MERGED_CHECKS_FLAG, encoding);
   }
 
   int getFlags() {
@@ -78,6 +93,10 @@ public final class Query {
   }
 
   void writeTo(ByteBuf output) {
+    if (encoding != null) {
+      output.writeBytes(encoding);
+      return;
+    }
     output.writeShortLE(expression.length());
     ByteBufUtil.writeAscii(output, expression);
     output.writeShortLE(versions.length);
