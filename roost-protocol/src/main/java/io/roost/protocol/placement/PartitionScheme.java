@@ -96,7 +96,7 @@ public final class PartitionScheme {
    * Returns this scheme with ranges split until no slot has over {@code maxShare} of {@code load}.
    * An earlier split is undone only if that leaves a margin, so that noise moves no slot.
    */
-  public PartitionScheme withSplits(KeyDistribution load, double maxShare) {
+  public PartitionScheme withSplits(RangeLoad load, double maxShare) {
     int keyShift = rangeShift - KEY_SHIFT;
     byte[] shifts = splitShifts.clone();
     for (int range = 0; range < shifts.length; range++) {
@@ -110,16 +110,23 @@ public final class PartitionScheme {
     return new PartitionScheme(sizeShift, rangeShift, localShift, shifts);
   }
 
-  private double findMaxShare(KeyDistribution load, int range, int splitShift) {
+  private double findMaxShare(RangeLoad load, int range, int splitShift) {
     int width = 1 << (rangeShift - KEY_SHIFT - splitShift);
     double maxShare = 0;
     for (int slot = range << splitShift; slot < (range + 1) << splitShift; slot++) {
-      maxShare = Math.max(maxShare, sumShares(load, slot * width, width));
+      maxShare = Math.max(maxShare, sumShares(load.probes(), slot * width, width));
+      if (hasLocalSegments()) {
+        maxShare = Math.max(maxShare, sumShares(load.bytes(), slot * width, width));
+      }
     }
     return maxShare;
   }
 
   private double sumShares(KeyDistribution load, int firstKey, int width) {
+    if (load.equals(KeyDistribution.UNIFORM)) {
+      // It stands for an unknown load, which has no ids beyond the ranges.
+      return (double) width / getKeyCount();
+    }
     double share = 0;
     for (int key = firstKey; key < 1 << KEY_SHIFT; key += getKeyCount()) {
       share += load.getShare(key, key + width - 1);
@@ -181,11 +188,9 @@ public final class PartitionScheme {
     return splitShifts.length << (rangeShift - KEY_SHIFT);
   }
 
-  /** Returns the number of ranges that the mean page of an object overlaps, at least 1. */
-  public double countRangesPerPage(int objectLength, int keySpan) {
-    // A page that is over 32 KiB is halved.
-    double pageCount = Math.ceil(objectLength / (24.0 * 1024));
-    return Math.max(1, Math.scalb(keySpan / pageCount, KEY_SHIFT - rangeShift));
+  /** Returns the number of chunks in a range. */
+  int getRangeWidth() {
+    return 1 << (rangeShift - KEY_SHIFT);
   }
 
   int getSlotCount() {

@@ -7,8 +7,9 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * Builds the table of range slots: one row per slot, and one column per rank. Each row takes the
- * zones in turn. A member keeps its previous rows as far as the balance allows.
+ * Builds the table of range slots of a scheme without local segments: one row per slot, and one
+ * column per rank. Each row takes the zones in turn. A member keeps its previous rows as far as the
+ * balance allows.
  *
  * <p>Rows whose loads are within a factor of two form a tier. The first n columns of the hottest t
  * tiers give the members of a zone equal weights, for any n and t. That evens the load, and also
@@ -26,10 +27,7 @@ public final class RangeBalancer {
   private final int[][] previousRows;
   private final char[][] table;
 
-  /**
-   * About 1, with load as a tie-breaker. Local segments have fewer and wider slots, so there a hot
-   * one outweighs several others.
-   */
+  /** About 1, with load as a tie-breaker. */
   private final double[] rowWeights;
 
   private final int[] rowTiers;
@@ -39,31 +37,34 @@ public final class RangeBalancer {
 
   RangeBalancer(Topology previous, Topology topology, KeyDistribution load) {
     this.topology = topology;
-    int[] firstKeys = topology.getScheme().listFirstKeys();
-    int rowCount = firstKeys.length;
+    int rowCount = topology.getScheme().getSlotCount();
     double[] shares =
         load.equals(KeyDistribution.UNIFORM)
             ? new double[rowCount]
             : topology.getScheme().getSlotShares(load);
     double maxShare = Math.max(1.0 / rowCount, Arrays.stream(shares).max().orElseThrow());
-    double loadWeight = topology.getScheme().hasLocalSegments() ? 4.0 * rowCount : 0.1 / maxShare;
-    rowWeights = Arrays.stream(shares).map(share -> 1 + loadWeight * share).toArray();
+    rowWeights = Arrays.stream(shares).map(share -> 1 + 0.1 * share / maxShare).toArray();
     rowTiers =
         Arrays.stream(shares)
             .mapToInt(share -> Math.min(TIER_COUNT - 1, Math.getExponent(maxShare / share)))
             .toArray();
+    table = new char[rowCount][countColumns(topology, maxShare)];
+    weights = new double[TIER_COUNT][topology.getMemberCount()];
+    int[][] rows = previous.mapRows(topology);
+    previousRows = new int[rowCount][table[0].length];
+    for (int row = 0; row < rowCount; row++) {
+      int[] indexes = rows[row];
+      Arrays.setAll(previousRows[row], i -> i < indexes.length ? indexes[i] : NO_MEMBER);
+    }
+  }
+
+  /** Returns the replicas that a slot with {@code maxShare} of the load may need. */
+  static int countColumns(Topology topology, double maxShare) {
     int memberCount = topology.getMemberCount();
     int zoneCount = topology.getZoneCount();
     double neededCount = Math.ceil(MIN_SLOTS_PER_MEMBER * memberCount * maxShare / zoneCount);
-    int columnCount = Math.max(2, (int) (Math.min(MAX_COLUMNS_PER_ZONE, neededCount) * zoneCount));
-    table = new char[rowCount][Math.min(memberCount, columnCount)];
-    weights = new double[TIER_COUNT][memberCount];
-    previousRows = new int[rowCount][table[0].length];
-    for (int row = 0; row < rowCount; row++) {
-      int[] indexes =
-          previous.findRowIn(topology, previous.getScheme().getSlot(firstKeys[row] << 16));
-      Arrays.setAll(previousRows[row], i -> i < indexes.length ? indexes[i] : NO_MEMBER);
-    }
+    return Math.min(
+        memberCount, Math.max(2, (int) (Math.min(MAX_COLUMNS_PER_ZONE, neededCount) * zoneCount)));
   }
 
   char[][] createTable() {
@@ -84,7 +85,7 @@ public final class RangeBalancer {
     IntStream.Builder vacantRows = IntStream.builder();
     for (int row : rows) {
       int member = previousRows[row][column];
-      if (member != NO_MEMBER && findEligibleMembers(row, column)[member]) {
+      if (member != NO_MEMBER && topology.findEligibleMembers(table[row], column)[member]) {
         assignSlot(row, column, member);
       } else {
         vacantRows.add(row);
@@ -145,7 +146,7 @@ public final class RangeBalancer {
 
   /** Returns the lightest eligible member. One that displaces another counts as heavier. */
   private int chooseMember(int row, int column) {
-    boolean[] isEligible = findEligibleMembers(row, column);
+    boolean[] isEligible = topology.findEligibleMembers(table[row], column);
     int best = NO_MEMBER;
     double bestCost = Double.POSITIVE_INFINITY;
     for (int member = 0; member < isEligible.length; member++) {
@@ -161,26 +162,5 @@ public final class RangeBalancer {
       }
     }
     return best;
-  }
-
-  /** Marks the members that the row lacks, in the zones that its earlier columns use least. */
-  private boolean[] findEligibleMembers(int row, int column) {
-    boolean[] isEligible = new boolean[topology.getMemberCount()];
-    Arrays.fill(isEligible, true);
-    int[] countsByZone = new int[topology.getZoneCount()];
-    for (int earlier = 0; earlier < column; earlier++) {
-      isEligible[table[row][earlier]] = false;
-      countsByZone[topology.getZoneIndex(table[row][earlier])]++;
-    }
-    int minCount = Integer.MAX_VALUE;
-    for (int member = 0; member < isEligible.length; member++) {
-      if (isEligible[member]) {
-        minCount = Math.min(minCount, countsByZone[topology.getZoneIndex(member)]);
-      }
-    }
-    for (int member = 0; member < isEligible.length; member++) {
-      isEligible[member] &= countsByZone[topology.getZoneIndex(member)] == minCount;
-    }
-    return isEligible;
   }
 }

@@ -50,7 +50,10 @@ public final class SegmentPlacement {
 
   /** Returns the number of readers that share the probes of the mean page of an object. */
   public double estimateCopyCount(int objectLength, int keySpan) {
-    double rangeCount = rule.isByRange() ? scheme.countRangesPerPage(objectLength, keySpan) : 1;
+    // A page that is over 32 KiB is halved.
+    double pageSpan = keySpan / Math.ceil(objectLength / (24.0 * 1024));
+    double width = scheme.hasLocalSegments() ? topology.getMeanRunWidth() : scheme.getRangeWidth();
+    double rangeCount = rule.isByRange() ? Math.max(1, pageSpan / width) : 1;
     return Math.max(1, Math.min(replicaCount * rangeCount, topology.getMemberCount()));
   }
 

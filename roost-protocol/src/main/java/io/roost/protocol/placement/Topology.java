@@ -1,5 +1,6 @@
 package io.roost.protocol.placement;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +43,10 @@ public final class Topology {
   private final long[] seeds;
   private final int[] zoneIndexes;
   private final int zoneCount;
+  private final int runCount;
   private final long id;
 
-  /** An earlier topology with members that this one lacks, and that may return. It is not saved. */
+  /** The topology from which this one arose by departures alone. It is not saved. */
   private final @Nullable Topology beforeDepartures;
 
   /** The first choices of each slot, computed on first use and extended on demand. */
@@ -66,6 +69,7 @@ public final class Topology {
     seeds = members.stream().mapToLong(member -> hashText(0, member.id())).toArray();
     zoneIndexes = indexZones(members);
     zoneCount = Arrays.stream(zoneIndexes).max().orElse(0) + 1;
+    runCount = countRuns(rangeTable);
     choices = new AtomicReferenceArray<>(NAME_SLOT_COUNT + rangeTable.length);
     long hash = hashText(Arrays.deepHashCode(rangeTable), scheme.toString());
     for (Member member : members) {
@@ -79,14 +83,31 @@ public final class Topology {
         "the number of distinct member ids", indexesById.size(), seeds.length, seeds.length);
     id = hash;
     Topology earlier = previous == null ? null : previous.beforeDepartures;
-    beforeDepartures =
-        lacksMembersOf(earlier) ? earlier : lacksMembersOf(previous) ? previous : null;
+    beforeDepartures = isRemainderOf(earlier) ? earlier : isRemainderOf(previous) ? previous : null;
   }
 
-  private boolean lacksMembersOf(@Nullable Topology other) {
-    return other != null
-        && other.scheme.equals(scheme)
-        && !indexesById.keySet().containsAll(other.indexesById.keySet());
+  /** Returns whether only members of {@code other} have left, and their successors serve. */
+  private boolean isRemainderOf(@Nullable Topology other) {
+    if (other == null || members.size() >= other.members.size() || !other.includes(this)) {
+      return false;
+    }
+    int[][] rows = other.mapRows(this);
+    return IntStream.range(0, rows.length)
+        .allMatch(slot ->
+            Arrays.stream(rows[slot])
+                .filter(member -> member != NO_MEMBER)
+                .limit(1)
+                .allMatch(member -> member == rangeTable[slot][0]));
+  }
+
+  /** Returns whether {@code other} has this scheme, and only ids that are here in the same zone. */
+  private boolean includes(Topology other) {
+    return scheme.equals(other.scheme)
+        && other.members.stream()
+            .allMatch(member -> {
+              int index = findMemberIndex(member.id());
+              return index != NO_MEMBER && members.get(index).zone().equals(member.zone());
+            });
   }
 
   /**
@@ -94,34 +115,66 @@ public final class Topology {
    * one. Of members with the same id, the last one counts.
    */
   public Topology withMembers(Collection<Member> newMembers, PartitionScheme newScheme) {
-    return withMembers(newMembers, newScheme, KeyDistribution.UNIFORM);
+    return withMembers(newMembers, newScheme, RangeLoad.UNIFORM);
   }
 
-  /** As the other {@code withMembers}, and keeps the slots balanced by {@code load}. */
+  /**
+   * As the other {@code withMembers}. Only a new id or scheme makes it balance the slots by {@code
+   * load}. Otherwise the slots of a member that leaves go to their next choices, which hold copies,
+   * and come back when it returns with its disk.
+   */
   public Topology withMembers(
-      Collection<Member> newMembers, PartitionScheme newScheme, KeyDistribution load) {
+      Collection<Member> newMembers, PartitionScheme newScheme, RangeLoad load) {
     if (hasMembers(newMembers, newScheme)) {
       return this;
     }
-    List<Member> sorted = sortMembers(newMembers);
-    if (newScheme.equals(scheme) && listIdsAndZones(sorted).equals(listIdsAndZones(members))) {
-      return new Topology(sorted, scheme, rangeTable, this);
+    var next = new Topology(sortMembers(newMembers), newScheme, new char[1][0]);
+    Topology origin = requireNonNullElse(beforeDepartures, this);
+    return origin.includes(next)
+        ? new Topology(next.members, scheme, origin.createRemainingTable(next), this)
+        : createBalanced(next, load);
+  }
+
+  private char[][] createRemainingTable(Topology next) {
+    int columnCount =
+        Math.min(
+            next.getMemberCount(),
+            Math.max(2, getRangeReplicaCount() * next.zoneCount / zoneCount));
+    int[][] rows = mapRows(next);
+    char[][] table = new char[rows.length][columnCount];
+    for (int slot = 0; slot < rows.length; slot++) {
+      // A run of local slots gets the same new choices.
+      int seed = scheme.hasLocalSegments() ? Arrays.hashCode(rangeTable[slot]) : slot;
+      for (int column = 0; column < columnCount; column++) {
+        boolean[] isEligible = next.findEligibleMembers(table[slot], column);
+        table[slot][column] =
+            (char)
+                Arrays.stream(rows[slot])
+                    .filter(member -> member != NO_MEMBER && isEligible[member])
+                    .findFirst()
+                    .orElseGet(() -> next.findBestMember(seed, isEligible));
+      }
     }
-    return createBalanced(sorted, newScheme, load);
+    return table;
   }
 
   /** Returns the topology of the same members whose range slots are balanced by {@code load}. */
-  public Topology withLoad(PartitionScheme newScheme, KeyDistribution load) {
-    return createBalanced(members, newScheme, load);
+  public Topology withLoad(PartitionScheme newScheme, RangeLoad load) {
+    return createBalanced(new Topology(members, newScheme, new char[1][0]), load);
   }
 
-  private Topology createBalanced(
-      List<Member> sorted, PartitionScheme newScheme, KeyDistribution load) {
-    var withoutTable = new Topology(sorted, newScheme, new char[1][0]);
-    // A range of another width covers other ids, so its members have nothing to keep.
-    Topology previous = newScheme.rangeShift == scheme.rangeShift ? this : EMPTY;
-    return new Topology(
-        sorted, newScheme, new RangeBalancer(previous, withoutTable, load).createTable(), this);
+  private Topology createBalanced(Topology next, RangeLoad load) {
+    // A range of another width covers other ids, and the two balancers' tables are opposites.
+    Topology previous =
+        next.scheme.rangeShift == scheme.rangeShift
+                && next.scheme.hasLocalSegments() == scheme.hasLocalSegments()
+            ? this
+            : EMPTY;
+    char[][] table =
+        next.scheme.hasLocalSegments()
+            ? new LocalRangeBalancer(previous, next, load).createTable()
+            : new RangeBalancer(previous, next, load.probes()).createTable();
+    return new Topology(next.members, next.scheme, table, this);
   }
 
   /**
@@ -151,8 +204,12 @@ public final class Topology {
     return otherScheme.equals(scheme) && sortMembers(otherMembers).equals(members);
   }
 
-  private static List<List<String>> listIdsAndZones(List<Member> members) {
-    return members.stream().map(member -> List.of(member.id(), member.zone())).toList();
+  private static int countRuns(char[][] table) {
+    return 1
+        + (int)
+            IntStream.range(1, table[0].length == 0 ? 1 : table.length)
+                .filter(slot -> table[slot][0] != table[slot - 1][0])
+                .count();
   }
 
   private static List<Member> sortMembers(Collection<Member> members) {
@@ -168,6 +225,11 @@ public final class Topology {
         && (scheme.localShift == 0 || Arrays.deepEquals(rangeTable, other.rangeTable))
         && zoneCount == other.zoneCount
         && indexesById.keySet().containsAll(other.indexesById.keySet());
+  }
+
+  /** Returns whether members have left whose slots would return to them. */
+  public boolean hasDepartedMembers() {
+    return beforeDepartures != null;
   }
 
   /** Returns a hash of the members, the scheme and the range table. */
@@ -229,27 +291,42 @@ public final class Topology {
     return rangeTable[rangeIndex];
   }
 
-  /**
-   * Returns the slot's members as indexes into {@code next}. A member that returns in {@code next}
-   * gets its earlier slots, because its disk still has their data.
-   */
-  int[] findRowIn(Topology next, int slot) {
-    if (beforeDepartures != null) {
-      int[] row = beforeDepartures.mapRow(next, slot);
-      int[] current = beforeDepartures.mapRow(this, slot);
-      for (int column = 0; column < row.length; column++) {
-        if (row[column] != NO_MEMBER && current[column] == NO_MEMBER) {
-          return row;
-        }
-      }
+  /** Returns for each slot of {@code other} the choices here, as its indexes or as NO_MEMBER. */
+  int[][] mapRows(Topology other) {
+    int[] indexes = members.stream().map(Member::id).mapToInt(other::findMemberIndex).toArray();
+    int[] firstKeys = other.scheme.listFirstKeys();
+    int[][] rows = new int[firstKeys.length][getRangeReplicaCount()];
+    for (int slot = 0; slot < rows.length; slot++) {
+      char[] row = rangeTable[scheme.getSlot(firstKeys[slot] << 16)];
+      Arrays.setAll(rows[slot], column -> indexes[row[column]]);
     }
-    return mapRow(next, slot);
+    return rows;
   }
 
-  private int[] mapRow(Topology other, int slot) {
-    int[] row = new int[getRangeReplicaCount()];
-    Arrays.setAll(row, i -> other.findMemberIndex(getMember(rangeTable[slot][i]).id()));
-    return row;
+  /** Marks the members that the first columns of a row lack, in the zones that they use least. */
+  boolean[] findEligibleMembers(char[] row, int columnCount) {
+    boolean[] isEligible = new boolean[seeds.length];
+    Arrays.fill(isEligible, true);
+    int[] countsByZone = new int[zoneCount];
+    for (int column = 0; column < columnCount; column++) {
+      isEligible[row[column]] = false;
+      countsByZone[zoneIndexes[row[column]]]++;
+    }
+    int minCount = Integer.MAX_VALUE;
+    for (int member = 0; member < isEligible.length; member++) {
+      if (isEligible[member]) {
+        minCount = Math.min(minCount, countsByZone[zoneIndexes[member]]);
+      }
+    }
+    for (int member = 0; member < isEligible.length; member++) {
+      isEligible[member] &= countsByZone[zoneIndexes[member]] == minCount;
+    }
+    return isEligible;
+  }
+
+  /** Returns the mean number of chunks in adjacent slots that have the same first replica. */
+  double getMeanRunWidth() {
+    return (double) scheme.getKeyCount() / runCount;
   }
 
   int getZoneIndex(int memberIndex) {
@@ -267,34 +344,22 @@ public final class Topology {
       return row;
     }
     char[] result = Arrays.copyOf(row, count);
-    boolean[] isChosen = new boolean[seeds.length];
-    int[] countsByZone = new int[zoneCount];
-    for (int rank = 0; rank < count; rank++) {
-      if (rank >= row.length) {
-        result[rank] = (char) findNextChoice(slot, isChosen, countsByZone);
-      }
-      isChosen[result[rank]] = true;
-      countsByZone[zoneIndexes[result[rank]]]++;
+    for (int rank = row.length; rank < count; rank++) {
+      result[rank] = (char) findBestMember(slot, findEligibleMembers(result, rank));
     }
     return result;
   }
 
-  private int findNextChoice(int slot, boolean[] isChosen, int[] countsByZone) {
-    int bestIndex = NO_MEMBER;
-    int bestCount = Integer.MAX_VALUE;
+  private int findBestMember(int slot, boolean[] isEligible) {
+    int best = NO_MEMBER;
     long bestScore = Long.MIN_VALUE;
-    for (int i = 0; i < seeds.length; i++) {
-      int count = countsByZone[zoneIndexes[i]];
-      if (!isChosen[i] && count <= bestCount) {
-        long score = computeScore(i, slot);
-        if (count < bestCount || score > bestScore) {
-          bestIndex = i;
-          bestCount = count;
-          bestScore = score;
-        }
+    for (int member = 0; member < seeds.length; member++) {
+      if (isEligible[member] && (best == NO_MEMBER || computeScore(member, slot) > bestScore)) {
+        best = member;
+        bestScore = computeScore(member, slot);
       }
     }
-    return bestIndex;
+    return best;
   }
 
   /**

@@ -30,7 +30,7 @@ final class AssignmentTest {
 
   @Test
   void aRefinementFollowsWhatRelease0cd6bf2Decodes() {
-    KeyDistribution load = TopologyTest.createRecentLoad(100);
+    RangeLoad load = RangeLoad.UNIFORM.withProbes(TopologyTest.createRecentLoad(100));
     Topology refined = topology.withLoad(SCHEME.withLocalSpan(512).withSplits(load, 0.01), load);
     ByteBuf plain = Unpooled.buffer();
     AssignmentCodec.writeAssignment(

@@ -20,6 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class TopologyTest {
   static final PartitionScheme SCHEME = PartitionScheme.create(3L << 30, 40_000);
 
+  private static final PartitionScheme LOCAL_SCHEME =
+      SCHEME.withLocalSpan(20_000).withRanges(40_000, 128);
+  private static final KeyDistribution EVEN_LOAD =
+      new KeyDistribution(new int[] {0, 40_000}, new float[] {1, 1e-9f});
+
   static List<Member> createMembers(int memberCount, int zoneCount) {
     return IntStream.range(0, memberCount)
         .mapToObj(i ->
@@ -88,15 +93,15 @@ final class TopologyTest {
   @Test
   void splitsOnlyHotRangesAndOnlyWhileTheyAreHot() {
     Topology topology = createTopology(24, 3);
-    PartitionScheme split = SCHEME.withSplits(createRecentLoad(100), 0.01);
+    RangeLoad load = RangeLoad.UNIFORM.withProbes(createRecentLoad(100));
+    PartitionScheme split = SCHEME.withSplits(load, 0.01);
     var placement =
-        new SegmentPlacement(
-            topology.withLoad(split, createRecentLoad(100)), SegmentRule.BY_RANGE, "a", 0);
+        new SegmentPlacement(topology.withLoad(split, load), SegmentRule.BY_RANGE, "a", 0);
 
     assertThat(placement.getLastKey(0)).isEqualTo(127);
     assertThat(placement.getLastKey(39_990)).isEqualTo(39_990);
-    assertThat(split.withSplits(createRecentLoad(100), 0.015)).isEqualTo(split);
-    assertThat(split.withSplits(KeyDistribution.UNIFORM, 0.01)).isEqualTo(SCHEME);
+    assertThat(split.withSplits(load, 0.015)).isEqualTo(split);
+    assertThat(split.withSplits(RangeLoad.UNIFORM, 0.01)).isEqualTo(SCHEME);
   }
 
   @Test
@@ -128,17 +133,84 @@ final class TopologyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"9,1", "9,3", "24,1", "24,3"})
-  void aRollingRestartLeavesMostSlotsWithTheirReaders(int memberCount, int replicaCount) {
-    Topology initial = createTopology(memberCount, 3);
+  @CsvSource({"9,3,false", "9,3,true", "24,3,false", "24,3,true", "5,1,false", "5,1,true"})
+  void aRollingRestartMovesSlotsOnlyToTheirStandbysAndBack(
+      int memberCount, int zoneCount, boolean isLocal) {
+    PartitionScheme scheme = isLocal ? LOCAL_SCHEME : SCHEME;
+    Topology initial = Topology.EMPTY.withMembers(createMembers(memberCount, zoneCount), scheme);
     Topology topology = initial;
     for (Member member : initial.getMembers()) {
       List<Member> others = new ArrayList<>(initial.getMembers());
       others.remove(member);
-      topology = topology.withMembers(others, SCHEME).withMembers(initial.getMembers(), SCHEME);
+      topology = topology.withMembers(others, scheme);
+      assertThatStandbysServe(initial, topology);
+      topology = topology.withMembers(initial.getMembers(), scheme);
+      assertThat(topology.getId()).isEqualTo(initial.getId());
     }
-    assertThat(getMovedShare(initial, topology, new SegmentRule(true, replicaCount)))
-        .isLessThan(0.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatReturnsOneByOneMovesOnlyItsOwnSlots(boolean isLocal) {
+    PartitionScheme scheme = isLocal ? LOCAL_SCHEME : SCHEME;
+    Topology initial = Topology.EMPTY.withMembers(createMembers(9, 3), scheme);
+    List<Member> members = new ArrayList<>(initial.getMembers());
+    members.removeIf(member -> member.zone().equals("z0"));
+    Topology topology = initial.withMembers(members, scheme);
+    assertThat(topology.computeImbalance(EVEN_LOAD, 1)).isLessThan(1.2);
+    for (int index = 0; index < 9; index += 3) {
+      assertThatStandbysServe(initial, topology);
+      members.add(initial.getMember(index));
+      topology = topology.withMembers(members, scheme);
+    }
+    assertThat(topology.getId()).isEqualTo(initial.getId());
+  }
+
+  @Test
+  void slotsThatWereBalancedAfterADepartureSurviveTheNextRestart() {
+    List<Member> members = createMembers(9, 3);
+    Topology balanced =
+        Topology.EMPTY
+            .withMembers(createMembers(10, 3), SCHEME)
+            .withMembers(members, SCHEME)
+            .withLoad(SCHEME, RangeLoad.UNIFORM.withProbes(createRecentLoad(1200)));
+
+    assertThat(
+            balanced
+                .withMembers(members.subList(1, 9), SCHEME)
+                .withMembers(members, SCHEME)
+                .getId())
+        .isEqualTo(balanced.getId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9,false", "9,true", "48,false", "48,true"})
+  void localSlotsFormFewRunsWithEvenBytesAndLoad(int memberCount, boolean joinsSingly) {
+    // One tenant has 15% of the ids and 60% of the bytes.
+    var bytes =
+        new KeyDistribution(
+            new int[] {0, 10_000, 16_000, 40_000}, new float[] {0.12f, 0.6f, 0.28f, 1e-9f});
+    var load = new RangeLoad(EVEN_LOAD, bytes);
+    PartitionScheme scheme = LOCAL_SCHEME.withSplits(load, 0.25 / memberCount);
+    Topology topology = Topology.EMPTY;
+    for (int count = joinsSingly ? 1 : memberCount; count <= memberCount; count++) {
+      topology = topology.withMembers(createMembers(count, 3), scheme, load);
+    }
+
+    assertThat(topology.computeImbalance(bytes, 1)).isLessThan(1.3);
+    assertThat(topology.computeImbalance(EVEN_LOAD, 1)).isLessThan(1.35);
+    assertThat(scheme.getKeyCount() / topology.getMeanRunWidth()).isLessThan(3.5 * memberCount);
+  }
+
+  private static void assertThatStandbysServe(Topology initial, Topology remainder) {
+    for (int slot = 0; slot < initial.getScheme().getSlotCount(); slot++) {
+      Member first = initial.getMember(initial.getRangeRow(slot)[0]);
+      assertThat(remainder.getMember(remainder.getRangeRow(slot)[0]))
+          .isEqualTo(
+              remainder.getMembers().contains(first)
+                  ? first
+                  : initial.getMember(initial.getRangeRow(slot)[1]));
+    }
   }
 
   @Test
@@ -158,7 +230,7 @@ final class TopologyTest {
     KeyDistribution load = createRecentLoad(1200);
     assertThat(saved.computeImbalance(load, 1)).isGreaterThan(1.9);
 
-    Topology balanced = saved.withLoad(SCHEME, load);
+    Topology balanced = saved.withLoad(SCHEME, RangeLoad.UNIFORM.withProbes(load));
     assertThat(balanced.computeImbalance(load, 1)).isLessThan(1.15);
     for (int hotRowCount : new int[] {10, 20, 40}) {
       long ownedCount =

@@ -15,7 +15,7 @@ public interface Catalog {
   @Nullable SegmentVersion findLatestVersion(String segment);
 
   /** Ends early while the catalog is stale, as it is for a reader that serves by pointer reads. */
-  Stream<String> streamSegmentNames();
+  Stream<SegmentVersion> streamVersions();
 
   static Catalog of(VersionResolver resolver) {
     return new Catalog() {
@@ -30,13 +30,12 @@ public interface Catalog {
       }
 
       @Override
-      public Stream<String> streamSegmentNames() {
+      public Stream<SegmentVersion> streamVersions() {
         return Stream.iterate(
                 listVersions(""),
                 versions -> !versions.isEmpty(),
                 versions -> listVersions(versions.getLast().segment()))
-            .flatMap(List::stream)
-            .map(SegmentVersion::segment);
+            .flatMap(List::stream);
       }
 
       private List<SegmentVersion> listVersions(String startAfter) {

@@ -10,11 +10,14 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.reader.fleet.planner.CatalogProfile;
 import io.roost.reader.fleet.planner.Planner;
+import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class PlannerStateMachine extends StateMachine {
   private static final int MAX_CHANGE_COUNT = 2048;
   private static final int MAX_SUSPECTS_PER_REPLY = 4;
+
+  // A scan of the catalog takes this many versions a tick, and a hundredth of the ticks.
+  private static final int SCANNED_VERSIONS_PER_TICK = 20_000;
+  private static final int SCAN_PAUSE_FACTOR = 100;
 
   private final FleetStore store;
   private final @Nullable Assignment initialAssignment;
@@ -50,6 +57,9 @@ final class PlannerStateMachine extends StateMachine {
   private long saveTick;
   private long changeId;
   private long saveId;
+  private Iterator<SegmentVersion> unscannedVersions = Collections.emptyIterator();
+  private @Nullable CatalogProfile partialProfile;
+  private long nextScanTick;
 
   /** {@code assignment} is the reader's, or null if it has just started. */
   PlannerStateMachine(Environment environment, @Nullable Assignment assignment) {
@@ -84,6 +94,7 @@ final class PlannerStateMachine extends StateMachine {
           () -> store.readSavedAssignment().thenComposeAsync(this::startPlanner, scheduler));
       return;
     }
+    continueScan(current);
     updatePlan(current);
     if (tickCount % REPORT_TICKS == 0) {
       var _ = probeMembers(current, current.listSilentMembers().stream());
@@ -156,6 +167,27 @@ final class PlannerStateMachine extends StateMachine {
     return lease.holder() != null && !registration.equals(lease.holder());
   }
 
+  private void continueScan(Planner current) {
+    if (partialProfile == null) {
+      if (tickCount < nextScanTick) {
+        return;
+      }
+      partialProfile = new CatalogProfile();
+      unscannedVersions = environment.catalog().streamVersions().iterator();
+      nextScanTick = tickCount;
+    }
+    nextScanTick += SCAN_PAUSE_FACTOR;
+    for (int i = 0; i < SCANNED_VERSIONS_PER_TICK && unscannedVersions.hasNext(); i++) {
+      partialProfile.addObject(unscannedVersions.next().object());
+    }
+    if (!unscannedVersions.hasNext()) {
+      if (environment.catalog().isFresh()) {
+        current.setCatalogProfile(partialProfile);
+      }
+      partialProfile = null;
+    }
+  }
+
   private void updatePlan(Planner current) {
     List<SegmentRate> newChanges = current.runTick(scheduler.getNanos());
     // The highest rates come last, so they remain if there are too many changes.
@@ -194,7 +226,8 @@ final class PlannerStateMachine extends StateMachine {
     saveTick = tickCount;
     savedAssignment = Assignment.EMPTY;
     Assignment assignment = planner.getAssignmentToSave();
-    List<SegmentRate> rates = planner.startSave(environment.catalog().streamSegmentNames());
+    List<SegmentRate> rates =
+        planner.startSave(environment.catalog().streamVersions().map(SegmentVersion::segment));
     return store
         .saveAssignment(SavedAssignment.of(assignment, rates, planner.getKeyWeights()))
         .thenRunAsync(

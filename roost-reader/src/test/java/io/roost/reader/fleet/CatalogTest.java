@@ -11,7 +11,7 @@ class CatalogTest {
   void aCatalogThatCannotBeListedFailsNoEventOfThePlanner() {
     var store = new InMemoryObjectStore();
     try (var resolver = new VersionResolver(store, store, _ -> {})) {
-      assertThat(Catalog.of(resolver).streamSegmentNames()).isEmpty();
+      assertThat(Catalog.of(resolver).streamVersions()).isEmpty();
     }
   }
 }

@@ -60,7 +60,7 @@ final class MemberStateMachineTest {
         }
 
         @Override
-        public Stream<String> streamSegmentNames() {
+        public Stream<SegmentVersion> streamVersions() {
           return Stream.empty();
         }
       };

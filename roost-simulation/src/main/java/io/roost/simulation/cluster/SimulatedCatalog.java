@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments and their versions. The nonce of a version is its segment's index. */
@@ -48,8 +49,8 @@ public final class SimulatedCatalog {
     return latestVersions.get(segment);
   }
 
-  List<String> getNames() {
-    return names;
+  Stream<SegmentVersion> streamVersions() {
+    return Arrays.stream(servedVersions);
   }
 
   ModelObject getObject(SegmentVersion version) {

@@ -139,8 +139,8 @@ public final class SimulatedReader implements Catalog {
   }
 
   @Override
-  public Stream<String> streamSegmentNames() {
-    return cluster.catalog.getNames().stream();
+  public Stream<SegmentVersion> streamVersions() {
+    return cluster.catalog.streamVersions();
   }
 
   boolean answersQueries() {

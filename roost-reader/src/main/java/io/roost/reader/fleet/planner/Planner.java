@@ -132,6 +132,10 @@ public final class Planner {
     caches.restoreKeyWeights(weights);
   }
 
+  public void setCatalogProfile(CatalogProfile profile) {
+    ranges.setCatalogProfile(profile);
+  }
+
   public void restoreRate(SegmentRate rate) {
     rates.restoreRate(rate);
   }
@@ -263,7 +267,7 @@ public final class Planner {
     } else if (!target.hasMembers(members, scheme)) {
       // Slots of a new width have nothing in common with the serving ones.
       Topology base = target.getScheme().equals(serving.getScheme()) ? serving : target;
-      target = base.withMembers(members, scheme, ranges.getBalancedLoad());
+      target = base.withMembers(members, scheme, ranges.getBalancedLoad(scheme));
     }
     targetTicks = target.equals(assignment.target().topology()) ? targetTicks : 0;
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;

@@ -5,6 +5,7 @@ import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.RangeBalancer;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.reader.fleet.planner.AssignmentPlanner.FleetLoad;
@@ -30,9 +31,8 @@ final class RangePlanner {
   /** Slots move only if that divides the busiest member's load by this. */
   private static final double MIN_GAIN = 1.2;
 
-  // Narrower slots would put the wide pages of small local segments on more readers.
-  private static final int LOCAL_RANGES_PER_MEMBER = 16;
-  private static final double MAX_LOCAL_SLOT_LOAD = 0.75;
+  /** More would slow each look-up of a segment's roles. Those with much load or data are split. */
+  private static final int MAX_LOCAL_RANGE_COUNT = 128;
 
   /** The forwarded checks per second from which local segments are placed by range. */
   private static final int MIN_LOCAL_RATE = 50;
@@ -43,7 +43,8 @@ final class RangePlanner {
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final KeyHistogram probes = new KeyHistogram();
   private int elapsedSeconds = -MIN_PERIOD_SECONDS;
-  private int memberCount;
+  private @Nullable CatalogProfile catalog;
+  private long topologyId;
   private int periodSeconds = MIN_PERIOD_SECONDS;
   private int secondsSinceOldReport = 1;
 
@@ -62,8 +63,14 @@ final class RangePlanner {
     }
   }
 
-  KeyDistribution getBalancedLoad() {
-    return balancedLoad;
+  void setCatalogProfile(CatalogProfile profile) {
+    catalog = profile;
+  }
+
+  RangeLoad getBalancedLoad(PartitionScheme scheme) {
+    return catalog == null || !scheme.hasLocalSegments()
+        ? RangeLoad.UNIFORM.withProbes(balancedLoad)
+        : new RangeLoad(balancedLoad, catalog.getLocalBytes(scheme));
   }
 
   /** Returns the serving topology or a better one. Call it each second while nothing else moves. */
@@ -74,24 +81,35 @@ final class RangePlanner {
       // A reader of release 0cd6bf2 can decode no refinement, and reports no keys.
       return withScheme(topology, scheme.withoutRefinement());
     }
-    PartitionScheme localized = chooseLocalSpan(scheme, load);
-    // Ranges that repeat along the ids are needlessly narrow. Splits correct too wide ones.
-    if (!localized.equals(scheme) || load.countKeys() > 2 * scheme.getKeyCount()) {
-      int maxCount =
-          localized.hasLocalSegments()
-              ? LOCAL_RANGES_PER_MEMBER * topology.getMemberCount()
-              : PartitionScheme.MAX_RANGE_COUNT;
-      return withScheme(topology, localized.withRanges(Math.max(1, load.countKeys()), maxCount));
+    if (catalog != null) {
+      // Without traffic the catalog decides, so that the disks of a new fleet load only once.
+      PartitionScheme localized =
+          load.segments().isEmpty() && !scheme.hasLocalSegments()
+              ? catalog.chooseLocalSpan(scheme)
+              : chooseLocalSpan(scheme, load);
+      // Ranges that repeat along the ids are needlessly narrow. Splits correct too wide ones.
+      if (!localized.equals(scheme) || load.countKeys() > 2 * scheme.getKeyCount()) {
+        return withScheme(
+            topology,
+            localized.hasLocalSegments()
+                ? splitRanges(
+                    topology,
+                    localized.withRanges(
+                        Math.max(catalog.countKeys(), load.countKeys()), MAX_LOCAL_RANGE_COUNT),
+                    getBalancedLoad(localized))
+                : localized.withRanges(load.countKeys(), PartitionScheme.MAX_RANGE_COUNT));
+      }
     }
-    if (topology.getMemberCount() < memberCount) {
+    if (topology.getId() != topologyId && topology.hasDepartedMembers()) {
       // A reader that returns soon gets its slots back, unless they have been balanced meanwhile.
       elapsedSeconds = -MAX_PERIOD_SECONDS / 2;
     }
-    memberCount = topology.getMemberCount();
-    if (!probes.hasSamples() || ++elapsedSeconds % periodSeconds != 0) {
+    topologyId = topology.getId();
+    if (!(probes.hasSamples() || scheme.hasLocalSegments())
+        || ++elapsedSeconds % periodSeconds != 0) {
       return topology;
     }
-    KeyDistribution keys = probes.endPeriod();
+    KeyDistribution keys = probes.hasSamples() ? probes.endPeriod() : balancedLoad;
     if (elapsedSeconds <= 0) {
       return topology;
     }
@@ -102,15 +120,13 @@ final class RangePlanner {
             .mapToInt(SegmentRule::replicaCount)
             .findFirst()
             .orElse(1);
-    double imbalance = topology.computeImbalance(keys, replicaCount);
+    RangeLoad rangeLoad = getBalancedLoad(scheme).withProbes(keys);
+    double imbalance = computeImbalance(topology, rangeLoad, replicaCount);
     if (imbalance < MIN_GAIN) {
       return topology;
     }
-    double maxLoad =
-        scheme.hasLocalSegments() ? MAX_LOCAL_SLOT_LOAD : 1.0 / RangeBalancer.MIN_SLOTS_PER_MEMBER;
-    Topology candidate =
-        topology.withLoad(scheme.withSplits(keys, maxLoad / topology.getMemberCount()), keys);
-    if (candidate.computeImbalance(keys, replicaCount) * MIN_GAIN > imbalance) {
+    Topology candidate = topology.withLoad(splitRanges(topology, scheme, rangeLoad), rangeLoad);
+    if (computeImbalance(candidate, rangeLoad, replicaCount) * MIN_GAIN > imbalance) {
       return topology;
     }
     balancedLoad = keys;
@@ -119,8 +135,20 @@ final class RangePlanner {
     return candidate;
   }
 
+  private static double computeImbalance(Topology topology, RangeLoad load, int replicaCount) {
+    return Math.max(
+        topology.computeImbalance(load.probes(), replicaCount),
+        topology.getScheme().hasLocalSegments() ? topology.computeImbalance(load.bytes(), 1) : 1);
+  }
+
+  private static PartitionScheme splitRanges(
+      Topology topology, PartitionScheme scheme, RangeLoad load) {
+    return scheme.withSplits(
+        load, 1.0 / RangeBalancer.MIN_SLOTS_PER_MEMBER / topology.getMemberCount());
+  }
+
   private Topology withScheme(Topology topology, PartitionScheme scheme) {
-    return topology.withMembers(topology.getMembers(), scheme, balancedLoad);
+    return topology.withMembers(topology.getMembers(), scheme, getBalancedLoad(scheme));
   }
 
   /**

@@ -78,6 +78,9 @@ final class PlannerFixture {
   }
 
   void runSeconds(int seconds) {
+    var profile = new CatalogProfile();
+    versions.values().forEach(version -> profile.addObject(version.object()));
+    planner.setCatalogProfile(profile);
     var idleLoad =
         new LoadReport(
             List.of(),

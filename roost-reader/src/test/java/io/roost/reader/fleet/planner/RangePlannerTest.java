@@ -2,11 +2,13 @@ package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentRule;
+import io.roost.protocol.placement.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -81,6 +83,27 @@ final class RangePlannerTest {
                 .getRule())
         .isEqualTo(SegmentRule.BY_RANGE);
     assertThat(serving.getRule("opted-out").isByRange()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void placesTenantsByRangeBeforeAnyCheckIfTheirIdsAreApart(boolean areApart) {
+    var fleet = new PlannerFixture(9, 200 << 20);
+    fleet.addSegment("opted-out", 12 << 20, 0);
+    for (int index = 0; index < 2000; index++) {
+      int firstKey = areApart ? index % 100 * 400 : 0;
+      int length = index % 100 < 5 ? 1 << 20 : 1 << 15;
+      fleet.addSegment("segment-" + index, length, 0, firstKey, firstKey + (areApart ? 399 : 99));
+    }
+    fleet.runSeconds(3);
+
+    Topology topology = fleet.getAssignment().serving().topology();
+    assertThat(topology.getScheme().hasLocalSegments()).isEqualTo(areApart);
+    if (areApart) {
+      var bytes =
+          new KeyDistribution(new int[] {0, 2000, KEY_COUNT}, new float[] {0.63f, 0.37f, 1e-9f});
+      assertThat(topology.computeImbalance(bytes, 1)).isLessThan(1.3);
+    }
   }
 
   @Test
