@@ -159,7 +159,7 @@ public final class ReaderServer implements AutoCloseable {
     var fills =
         new PeerFills(
             new PeerFills.Store(
-                disk.wrapSource(new StorePageSource(fetcher)),
+                disk.wrapSource(new StorePageSource(fetcher), /* writesThrough= */ false),
                 allocator,
                 memory.fetchBytes(),
                 pointerStore),
@@ -170,7 +170,7 @@ public final class ReaderServer implements AutoCloseable {
     var cache =
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
-            disk.wrapSource(fills.getPageSource()));
+            disk.wrapSource(fills.getPageSource(), /* writesThrough= */ true));
     scheduleTask(
         "roost-maintenance",
         Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS),

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("restricted")
 final class AsyncReads implements AutoCloseable {
   static final int MAX_READ_COUNT = 32;
+
+  /** About the store's latency, so a slow disk at most doubles the time of a miss. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
 
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean IS_X86 = ARCHITECTURE.equals("amd64");
@@ -65,13 +69,25 @@ final class AsyncReads implements AutoCloseable {
   private final MemorySegment events = allocateArray(EVENT_LENGTH);
   private final MemorySegment context = arena.allocate(JAVA_LONG);
 
-  private AsyncReads() {}
+  private final MemorySegment stallTimeout =
+      arena.allocateFrom(JAVA_LONG, 0, STALL_TIMEOUT.toNanos());
+  private final Runnable stallListener;
 
-  /** Returns null if this platform or its limits do not allow asynchronous reads. */
-  static @Nullable AsyncReads tryCreate() {
-    var reads = new AsyncReads();
+  private AsyncReads(Runnable stallListener) {
+    this.stallListener = stallListener;
+  }
+
+  /**
+   * Returns null if this platform or its limits do not allow asynchronous reads.
+   *
+   * @param stallListener runs when no read has completed for {@link #STALL_TIMEOUT}. The kernel
+   *     decides that, so a pause of this process does not count.
+   */
+  static @Nullable AsyncReads tryCreate(Runnable stallListener) {
+    var reads = new AsyncReads(stallListener);
     return IS_SUPPORTED
-            && callSystem(reads.errno, IO_SETUP, MAX_READ_COUNT, reads.context.address(), 0, 0) == 0
+            && callSystem(reads.errno, IO_SETUP, MAX_READ_COUNT, reads.context.address(), 0, 0, 0)
+                == 0
         ? reads
         : null;
   }
@@ -82,7 +98,7 @@ final class AsyncReads implements AutoCloseable {
       long name = arena.allocateFrom(file.toString()).address();
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       return IS_SUPPORTED
-          ? (int) callSystem(errno, OPENAT, AT_FDCWD, name, O_DIRECT | O_CLOEXEC, 0)
+          ? (int) callSystem(errno, OPENAT, AT_FDCWD, name, O_DIRECT | O_CLOEXEC, 0, 0)
           : -1;
     }
   }
@@ -90,7 +106,7 @@ final class AsyncReads implements AutoCloseable {
   static void closeFile(int descriptor) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      var _ = callSystem(errno, CLOSE, descriptor, 0, 0, 0);
+      var _ = callSystem(errno, CLOSE, descriptor, 0, 0, 0, 0);
     }
   }
 
@@ -111,11 +127,13 @@ final class AsyncReads implements AutoCloseable {
    */
   long runReads(int count) throws IOException {
     long id = context.get(JAVA_LONG, 0);
-    long pendingCount = callSystem(errno, IO_SUBMIT, id, count, requestAddresses.address(), 0);
+    long pendingCount = callSystem(errno, IO_SUBMIT, id, count, requestAddresses.address(), 0, 0);
+    long timeout = stallTimeout.address();
     long completeReads = 0;
     while (pendingCount > 0) {
       long eventCount =
-          callSystem(errno, IO_GETEVENTS, id, pendingCount, pendingCount, events.address());
+          callSystem(
+              errno, IO_GETEVENTS, id, pendingCount, pendingCount, events.address(), timeout);
       if (eventCount < 0 && eventCount != -EINTR) {
         throw new IOException("io_getevents failed with errno " + -eventCount);
       }
@@ -126,6 +144,11 @@ final class AsyncReads implements AutoCloseable {
           completeReads |= 1L << index;
         }
       }
+
+      if (eventCount == 0) {
+        timeout = 0;
+        stallListener.run();
+      }
     }
     return completeReads;
   }
@@ -133,7 +156,7 @@ final class AsyncReads implements AutoCloseable {
   /** Waits for any reads in flight. */
   @Override
   public void close() {
-    var _ = callSystem(errno, IO_DESTROY, context.get(JAVA_LONG, 0), 0, 0, 0);
+    var _ = callSystem(errno, IO_DESTROY, context.get(JAVA_LONG, 0), 0, 0, 0, 0);
   }
 
   private MemorySegment allocateArray(int elementLength) {
@@ -142,11 +165,18 @@ final class AsyncReads implements AutoCloseable {
 
   /** Returns the result, or the negated error number. */
   private static long callSystem(
-      MemorySegment errno, long number, long first, long second, long third, long fourth) {
+      MemorySegment errno,
+      long number,
+      long first,
+      long second,
+      long third,
+      long fourth,
+      long fifth) {
     try {
       long result =
           (long)
-              SYSCALL.invokeExact(SYSCALL_ADDRESS, errno, number, first, second, third, fourth, 0L);
+              SYSCALL.invokeExact(
+                  SYSCALL_ADDRESS, errno, number, first, second, third, fourth, fifth);
       return result < 0 ? -errno.get(JAVA_INT, 0) : result;
     } catch (Throwable failure) {
       throw new IllegalStateException("system call " + number + " failed", failure);

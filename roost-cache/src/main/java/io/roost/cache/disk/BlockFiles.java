@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,7 +111,8 @@ class BlockFiles {
   }
 
   long measureUsableBytes(Path directory) throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+    // A FileStore would parse the mount table each time.
+    return directory.toFile().getUsableSpace();
   }
 
   private OpenFile getFile(int block) throws ClosedChannelException {

@@ -2,16 +2,21 @@ package io.roost.cache.disk;
 
 import io.roost.bitmap.Block;
 import io.roost.bitmap.BlockEncoder;
+import io.roost.bitmap.ObjectDescriptor;
+import io.roost.bitmap.PageDirectory;
 import io.roost.cache.disk.BlockTable.FreeRange;
+import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Cuts verified bytes into blocks, writes those to free space and adds them to the index. The
- * caller has freed enough space. Confined to the filler's thread.
+ * caller has freed enough space. Small objects share a write, so blocks reach the index only at
+ * {@link #flushBlocks}. Confined to the filler's thread.
  */
 final class BlockWriter {
   /** The longest write and run. A check's read may wait behind one write. */
@@ -24,6 +29,9 @@ final class BlockWriter {
   private final BlockStore store;
   private final BlockEncoder encoder = new BlockEncoder();
   private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
+
+  /** The owner of each buffered block. */
+  private final List<Output> bufferedOutputs = new ArrayList<>();
 
   /** The bytes that were written when the free space was last measured. */
   private long measuredBytes;
@@ -52,6 +60,7 @@ final class BlockWriter {
       output.addRun(firstPosition, lastPosition, new FreeRange(0, 0));
       return;
     }
+    reserveBuffer(pages.getLast().offset() + pages.getLast().length() - pages.getFirst().offset());
     BlockEncoder.Output blocks =
         (content, lastId) -> output.addBlock(content, Integer.toUnsignedLong(lastId));
     encoder.clear();
@@ -59,24 +68,94 @@ final class BlockWriter {
       encoder.addPage(bytes, (long) page.offset() - pages.getFirst().offset(), blocks);
     }
     encoder.writeBlock((int) lastPosition, blocks);
-    output.writeBlocks();
   }
 
-  void writeDirectory(VersionShare share, MemorySegment bytes) throws IOException {
+  /** Verifies and writes the directory, and the pages if {@code request} includes them. */
+  void writeObject(VersionShare share, DirectoryRequest request, MemorySegment bytes)
+      throws IOException {
+    // A source verifies only the directory of a whole object.
+    request.verifyBytes(bytes);
+    if (request.includesPages()) {
+      PageDirectory pages = request.parseDirectory(bytes);
+      List<PageEntry> entries = PageEntry.listEntries(pages, 0, pages.getPageCount());
+      writePages(share, 0, Character.MAX_VALUE, entries, bytes.asSlice(pages.getOffset(0)));
+    }
+    ObjectDescriptor object = share.version.object();
+    if (RangeReader.isDirectoryStored(object)) {
+      writeDirectory(share, bytes.asSlice((long) object.directoryOffset() - request.getOffset()));
+    }
+  }
+
+  int getBufferedCount() {
+    return bufferedOutputs.size();
+  }
+
+  /** Writes the buffered blocks, and drops those that do not fit or fail. */
+  void flushBlocks() throws IOException {
+    try {
+      // Other programs may have used the free space.
+      if (writtenBytes.sum() - measuredBytes >= 8 * buffer.byteSize()) {
+        measuredBytes = writtenBytes.sum();
+        store.measureCapacity();
+      }
+      for (int index = 0; index < getBufferedCount(); ) {
+        FreeRange range =
+            store.index.blocks.findFreeRange(getBufferedCount() - index, store.getCapacityBlocks());
+        if (range.blockCount() == 0) {
+          break;
+        }
+        writeRange(index, range);
+        index += range.blockCount();
+      }
+    } finally {
+      bufferedOutputs.clear();
+    }
+  }
+
+  private void writeDirectory(VersionShare share, MemorySegment bytes) throws IOException {
     var output = new Output(share, BlockRun.DIRECTORY_POSITION);
     for (long offset = 0; offset < bytes.byteSize(); offset += Block.LENGTH) {
       long length = Math.min(Block.LENGTH, bytes.byteSize() - offset);
       output.addBlock(
           bytes.asSlice(offset, length), BlockRun.DIRECTORY_POSITION + offset + length - 1);
     }
-    output.writeBlocks();
+  }
+
+  /** Avoids a second run for pages that one write can hold. */
+  private void reserveBuffer(int length) throws IOException {
+    if (getBufferedCount() + countBlocks(length) > BUFFER_BLOCKS) {
+      flushBlocks();
+    }
+  }
+
+  /**
+   * Writes the buffered blocks from {@code startIndex}, and adds a run for each of their owners.
+   */
+  private void writeRange(int startIndex, FreeRange range) throws IOException {
+    MemorySegment blocks = DiskBlock.getBlocks(buffer, startIndex, range.blockCount());
+    List<Output> outputs = bufferedOutputs.subList(startIndex, startIndex + range.blockCount());
+    for (int i = 0; i < outputs.size(); i++) {
+      MemorySegment block = DiskBlock.getBlocks(blocks, i, 1);
+      int number = range.firstBlock() + i;
+      DiskBlock.sealBlock(block, number, outputs.get(i).share.id.objectHash());
+      store.index.blocks.setFirstPosition(number, (int) DiskBlock.getFirstPosition(block));
+    }
+    store.files.writeBlocks(range.firstBlock(), blocks);
+    writtenBytes.add(blocks.byteSize());
+    for (int start = 0, end; start < outputs.size(); start = end) {
+      Output output = outputs.get(start);
+      end = outputs.lastIndexOf(output) + 1;
+      output.addRun(
+          DiskBlock.getFirstPosition(DiskBlock.getBlocks(blocks, start, 1)),
+          DiskBlock.getLastPosition(DiskBlock.getBlocks(blocks, end - 1, 1)),
+          new FreeRange(range.firstBlock() + start, end - start));
+    }
   }
 
   /** The blocks of consecutive positions. */
   private final class Output {
     private final VersionShare share;
     private long nextPosition;
-    private int bufferedCount;
 
     Output(VersionShare share, long firstPosition) {
       this.share = share;
@@ -84,41 +163,14 @@ final class BlockWriter {
     }
 
     void addBlock(MemorySegment content, long lastPosition) throws IOException {
-      MemorySegment block = DiskBlock.getBlocks(buffer, bufferedCount++, 1);
+      MemorySegment block = DiskBlock.getBlocks(buffer, getBufferedCount(), 1);
       DiskBlock.getContent(block).copyFrom(content).asSlice(content.byteSize()).fill((byte) 0);
       DiskBlock.setPositions(block, nextPosition, lastPosition);
       nextPosition = lastPosition + 1;
-      if (bufferedCount == BUFFER_BLOCKS) {
-        writeBlocks();
+      bufferedOutputs.add(this);
+      if (getBufferedCount() == BUFFER_BLOCKS) {
+        flushBlocks();
       }
-    }
-
-    void writeBlocks() throws IOException {
-      // Other programs may have used the free space.
-      if (writtenBytes.sum() - measuredBytes >= 8 * buffer.byteSize()) {
-        measuredBytes = writtenBytes.sum();
-        store.measureCapacity();
-      }
-      BlockTable table = store.index.blocks;
-      for (int index = 0; index < bufferedCount; ) {
-        FreeRange range = table.findFreeRange(bufferedCount - index, store.getCapacityBlocks());
-        if (range.blockCount() == 0) {
-          break;
-        }
-        MemorySegment blocks = DiskBlock.getBlocks(buffer, index, range.blockCount());
-        long lastPosition = 0;
-        for (int i = 0; i < range.blockCount(); i++) {
-          MemorySegment block = DiskBlock.getBlocks(blocks, i, 1);
-          DiskBlock.sealBlock(block, range.firstBlock() + i, share.id.objectHash());
-          table.setFirstPosition(range.firstBlock() + i, (int) DiskBlock.getFirstPosition(block));
-          lastPosition = DiskBlock.getLastPosition(block);
-        }
-        store.files.writeBlocks(range.firstBlock(), blocks);
-        writtenBytes.add(blocks.byteSize());
-        addRun(DiskBlock.getFirstPosition(blocks), lastPosition, range);
-        index += range.blockCount();
-      }
-      bufferedCount = 0;
     }
 
     void addRun(long firstPosition, long lastPosition, FreeRange range) {

@@ -8,6 +8,7 @@ import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.RangeFutures;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link FillPlan}'s candidates in the order of their ranks, within the write rate and a
@@ -41,11 +43,22 @@ final class DiskFiller {
   /** How often the files are checked, and opened again after a failure. */
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
+  /** The longest wait between two steps while there is a backlog. */
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(25);
+
   /** A crash loses what was written in this time. */
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
 
   /** No read starts for this long after the store or a peer has refused one. */
   private static final Duration REFUSAL_PAUSE = Duration.ofMillis(100);
+
+  /**
+   * Standby copies without checks get this fraction of the write rate, and each read of them counts
+   * as {@link #STANDBY_READ_BLOCKS} more. At full speed they took 0.4 cores from the checks.
+   */
+  private static final int STANDBY_RATE_DIVISOR = 4;
+
+  private static final int STANDBY_READ_BLOCKS = 16;
 
   /** New versions and finished reads wait for at most this many steps. */
   private static final int MAX_STEPS_IN_A_ROW = 32;
@@ -63,10 +76,13 @@ final class DiskFiller {
       Runnable action,
       Runnable discard) {}
 
+  private record SegmentEvent(String segment, boolean isNewVersion) {}
+
   final BlockStore store;
   final FillPlan plan;
   final BlockWriter writer;
   final RangeReader reader;
+  final WriteThrough writeThrough;
   final PageDeriver deriver = new PageDeriver();
   final MemorySegment derivedPages =
       MemorySegment.ofArray(new byte[VersionFill.MAX_DERIVED_LENGTH + Page.MAX_LENGTH]);
@@ -74,18 +90,24 @@ final class DiskFiller {
   private final FillEnvironment environment;
   private final LongSupplier nanoClock;
   private final double nanosPerBlock;
-  private final Queue<String> changedSegments = new ArrayBlockingQueue<>(4096);
+  private final Queue<SegmentEvent> segmentEvents = new ArrayBlockingQueue<>(4096);
   private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
   private final Semaphore wakeUps = new Semaphore(0);
   private final Semaphore changedIdBudget = new Semaphore(ChangeChain.MAX_TOTAL_ID_COUNT);
   private final List<PendingRead> pendingReads = new ArrayList<>();
   private final Map<String, VersionFill> fillsBySegment = new HashMap<>();
 
+  /** The blocks that {@link #pendingReads} will write. */
+  private int reservedBlockCount;
+
   private long refreshNanos;
   private long saveNanos;
 
   /** The time at which the write budget covers all reads started so far. */
   private long budgetNanos;
+
+  /** As {@link #budgetNanos}, for what ranks below all replicas. */
+  private long standbyBudgetNanos;
 
   private volatile int backlogCount = 1;
   private volatile boolean isStopping;
@@ -104,15 +126,17 @@ final class DiskFiller {
     plan = new FillPlan(store, environment, rates, nanoClock);
     writer = new BlockWriter(store);
     reader = new RangeReader(store);
+    writeThrough = new WriteThrough(this, wakeUps::release);
     nanosPerBlock = 1e9 * DiskBlock.LENGTH / (double) settings.writeBytesPerSecond();
     budgetNanos = nanoClock.getAsLong();
+    standbyBudgetNanos = budgetNanos;
     refreshNanos = budgetNanos;
     saveNanos = budgetNanos;
   }
 
-  /** Thread-safe. */
-  void offerChangedSegment(String segment) {
-    if (!changedSegments.offer(segment)) {
+  /** Reports a new version, a deletion or a higher rate. Thread-safe. */
+  void offerSegment(String segment, boolean isNewVersion) {
+    if (!segmentEvents.offer(new SegmentEvent(segment, isNewVersion))) {
       hasMissedChanges.set(true);
     }
     wakeUps.release();
@@ -139,7 +163,9 @@ final class DiskFiller {
           store.stopWrites(failure);
         }
         if (!hasMoreWork) {
-          var _ = wakeUps.tryAcquire(backlogCount == 0 ? 500 : 10, TimeUnit.MILLISECONDS);
+          var _ =
+              wakeUps.tryAcquire(
+                  backlogCount == 0 ? 500 : STEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         }
         var _ = wakeUps.drainPermits();
       }
@@ -152,23 +178,19 @@ final class DiskFiller {
   void close() {
     pendingReads.forEach(read -> read.discard.run());
     pendingReads.clear();
+    writeThrough.close();
     store.saveIndex();
     store.closeFiles();
   }
 
   /** Returns whether the next step has work without waiting. */
   boolean runStep() {
-    for (PendingRead read : pendingReads.stream().filter(read -> read.result.isDone()).toList()) {
-      pendingReads.remove(read);
-      read.fill.pendingCount--;
-      read.fill.queue.addReads(-1, read.length);
-      read.action.run();
-      continueFill(read.fill);
-    }
+    finishReads();
     maintainFiles();
-    for (String segment; (segment = changedSegments.poll()) != null; ) {
-      plan.considerSegment(segment, true);
+    for (SegmentEvent event; (event = segmentEvents.poll()) != null; ) {
+      plan.considerSegment(event.segment, event.isNewVersion);
     }
+
     if (hasMissedChanges.getAndSet(false)) {
       plan.requestSweep();
     }
@@ -181,35 +203,79 @@ final class DiskFiller {
     return hasMoreWork || stepCount == MAX_STEPS_IN_A_ROW;
   }
 
-  /** Frees space for {@code length} bytes and charges the write budget, or fails the fill. */
-  boolean reserveSpace(VersionFill fill, int length) {
-    // A whole object's directory starts a block of its own.
-    int blockCount = BlockWriter.countBlocks(length) + 1;
-    int reservedCount = pendingReads.stream().mapToInt(PendingRead::blockCount).sum();
-    if (!plan.space.freeBlocks(reservedCount + blockCount, fill.rank)) {
+  /** Frees space for {@code length} bytes, or fails the fill. */
+  private boolean freeSpace(VersionFill fill, int length) {
+    if (!tryFreeSpace(length, fill.rank)) {
       fill.hasFailed = true;
       plan.rejectRank(fill.rank);
       plan.retireBases(fill.share);
       return false;
     }
-    long now = nanoClock.getAsLong();
-    long unusedNanos = Math.min(now - budgetNanos, MAX_BURST.toNanos());
-    budgetNanos = now - unusedNanos + (long) (blockCount * nanosPerBlock);
     return true;
   }
 
-  /** Passes the bytes to {@code consumer} in a later step, or fails the fill. */
-  void startRead(
-      VersionFill fill, RangeRequest request, boolean willWrite, BytesConsumer consumer) {
-    if (willWrite && !reserveSpace(fill, request.getLength())) {
+  /** As {@link #freeSpace}, and charges the write budget. */
+  boolean reserveSpace(VersionFill fill, int length) {
+    return freeSpace(fill, length) && tryReserveSpace(length, fill.rank);
+  }
+
+  boolean tryReserveSpace(int length, int rank) {
+    if (!tryFreeSpace(length, rank)) {
+      return false;
+    }
+    int blockCount = countBlocks(length);
+
+    long now = nanoClock.getAsLong();
+    long unusedNanos = Math.min(now - budgetNanos, MAX_BURST.toNanos());
+    budgetNanos = now - unusedNanos + (long) (blockCount * nanosPerBlock);
+    if (rank < VersionShare.MIN_REPLICA_RANK) {
+      standbyBudgetNanos =
+          now
+              - Math.min(now - standbyBudgetNanos, STEP_INTERVAL.toNanos())
+              + (long) (STANDBY_RATE_DIVISOR * (blockCount + STANDBY_READ_BLOCKS) * nanosPerBlock);
+    }
+    return true;
+  }
+
+  private boolean tryFreeSpace(int length, int rank) {
+    return plan.space.freeBlocks(
+        reservedBlockCount + writer.getBufferedCount() + countBlocks(length), rank);
+  }
+
+  /** A whole object's directory starts a block of its own. */
+  private static int countBlocks(int length) {
+    return BlockWriter.countBlocks(length) + 1;
+  }
+
+  /** Bytes that were already read may borrow from the write budget, which delays other fills. */
+  boolean canWriteThrough() {
+    return store.isWritable()
+        && plan.hasRanks()
+        && budgetNanos - nanoClock.getAsLong() < MAX_BURST.toNanos();
+  }
+
+  @Nullable VersionFill findFill(VersionShare share) {
+    VersionFill fill = fillsBySegment.get(share.version.segment());
+    return fill != null && fill.share.id.equals(share.id) ? fill : null;
+  }
+
+  /**
+   * Passes the bytes to {@code consumer} in a later step, or fails the fill.
+   *
+   * @param spaceBytes the disk space to keep free meanwhile, or 0 if the bytes are not written
+   */
+  void startRead(VersionFill fill, RangeRequest request, int spaceBytes, BytesConsumer consumer) {
+    if (spaceBytes > 0
+        && !(freeSpace(fill, spaceBytes) && reserveSpace(fill, request.getLength()))) {
       return;
     }
+
     CompletableFuture<FetchedRange> result = source.readRange(request);
     addRead(
         new PendingRead(
             fill,
             request.getLength(),
-            willWrite ? BlockWriter.countBlocks(request.getLength()) + 1 : 0,
+            spaceBytes > 0 ? countBlocks(spaceBytes) : 0,
             result,
             () -> finishRead(fill, result, consumer),
             () -> RangeFutures.discardResult(result)));
@@ -226,9 +292,32 @@ final class DiskFiller {
 
   private void addRead(PendingRead read) {
     pendingReads.add(read);
+    reservedBlockCount += read.blockCount;
     read.fill.pendingCount++;
     read.fill.queue.addReads(1, read.length);
     var _ = read.result.whenComplete((_, _) -> wakeUps.release());
+  }
+
+  /** Writes all bytes that have arrived together. */
+  private void finishReads() {
+    List<PendingRead> finished = new ArrayList<>();
+    pendingReads.removeIf(read -> read.result.isDone() && finished.add(read));
+    for (PendingRead read : finished) {
+      reservedBlockCount -= read.blockCount;
+      read.fill.queue.addReads(-1, read.length);
+      read.action.run();
+    }
+    try {
+      writeThrough.writeRanges();
+      writer.flushBlocks();
+    } catch (IOException | RuntimeException failure) {
+      store.stopWrites(failure);
+      finished.forEach(read -> dropFill(read.fill));
+    }
+    for (PendingRead read : finished) {
+      read.fill.pendingCount--;
+      continueFill(read.fill);
+    }
   }
 
   private void finishRead(
@@ -241,8 +330,10 @@ final class DiskFiller {
     } catch (CompletionException | CancellationException | CorruptDataException failure) {
       // The source reports its own failures.
       fill.hasFailed = true;
-      if (RoostException.from(failure).getCode().isRetryable()) {
-        fill.queue.dropRank(fill.rank);
+      ErrorCode code = RoostException.from(failure).getCode();
+      fill.wasRefused = code == ErrorCode.OVERLOADED;
+      if (code.isRetryable()) {
+        fill.queue.dropRank(fill.wasRefused ? 0 : fill.rank);
         long pauseEndNanos = nanoClock.getAsLong() + REFUSAL_PAUSE.toNanos();
         budgetNanos += Math.max(0, pauseEndNanos - budgetNanos);
       }
@@ -252,9 +343,13 @@ final class DiskFiller {
   }
 
   private void failWrite(VersionFill fill, Exception cause) {
+    dropFill(fill);
+    store.stopWrites(cause);
+  }
+
+  private static void dropFill(VersionFill fill) {
     fill.hasFailed = true;
     fill.queue.dropRank(fill.rank);
-    store.stopWrites(cause);
   }
 
   private void maintainFiles() {
@@ -278,7 +373,9 @@ final class DiskFiller {
     if (queue == null
         || !store.isWritable()
         || !plan.hasRanks()
-        || nanoClock.getAsLong() - budgetNanos < 0) {
+        || nanoClock.getAsLong() - budgetNanos < 0
+        || (queue.getBestRank() < VersionShare.MIN_REPLICA_RANK
+            && nanoClock.getAsLong() - standbyBudgetNanos < 0)) {
       return false;
     }
     Candidate candidate = queue.pollCandidate();
@@ -289,6 +386,7 @@ final class DiskFiller {
     VersionFill fill = queue.readyFills.last();
     try {
       fill.runNextStep();
+      writer.flushBlocks();
     } catch (IOException | RuntimeException failure) {
       failWrite(fill, failure);
     }
@@ -324,7 +422,7 @@ final class DiskFiller {
     if (fill.pendingCount == 0) {
       fillsBySegment.remove(segment);
       fill.releaseChange();
-      if (!fill.hasFailed || fill.isSuperseded) {
+      if (!fill.hasFailed || fill.wasRefused || fill.isSuperseded) {
         plan.considerSegment(segment, fill.isSuperseded);
       }
     }

@@ -31,8 +31,8 @@ final class DiskIndex {
   /** New entries get this {@link DiskObject#sweepNumber}. */
   byte sweepNumber;
 
-  /** No run has a lower rank. Whoever visits all runs may raise it. */
-  int lowestRank;
+  /** The blocks of the runs of each rank, of which a run without blocks counts one. */
+  private final long[] blockCountsByRank = new long[VersionShare.RANK_COUNT];
 
   private final AtomicReferenceArray<@Nullable DiskObject> buckets;
   private final long maxHeapBytes;
@@ -52,6 +52,10 @@ final class DiskIndex {
   /** Returns the part of its limit on the heap that the index takes. */
   double getHeapShare() {
     return (double) heapBytes / (double) maxHeapBytes;
+  }
+
+  long getBlockCount(int rank) {
+    return blockCountsByRank[rank];
   }
 
   @Nullable DiskObject findObject(ObjectId id) {
@@ -144,7 +148,7 @@ final class DiskIndex {
     DiskObject replacement = old == null ? buckets.get(bucket) : old.next;
     if (!runs.isEmpty()) {
       var object = new DiskObject(id, runs);
-      runs.forEach(run -> lowestRank = Math.min(lowestRank, run.rank()));
+      runs.forEach(run -> blockCountsByRank[run.rank()] += Math.max(1, run.blockCount()));
       object.next = replacement;
       object.sweepNumber = old == null ? sweepNumber : old.sweepNumber;
       object.isRetiring = old != null && old.isRetiring;
@@ -153,6 +157,7 @@ final class DiskIndex {
       heapBytes += object.getHeapBytes();
       replacement = object;
     }
+    getRuns(id).forEach(run -> blockCountsByRank[run.rank()] -= Math.max(1, run.blockCount()));
     heapBytes -= old == null ? 0 : old.getHeapBytes();
     int previousCount = objectCount;
     objectCount = previousCount + (runs.isEmpty() ? 0 : 1) - (old == null ? 0 : 1);

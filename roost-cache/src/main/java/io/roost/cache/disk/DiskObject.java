@@ -73,6 +73,18 @@ final class DiskObject {
     return runs;
   }
 
+  boolean hasRunUpTo(int maxRank) {
+    if (runFields == null) {
+      return getRank(onlyCountAndRank) <= maxRank;
+    }
+    for (int field = RUN_FIELD_COUNT - 1; field < runFields.length; field += RUN_FIELD_COUNT) {
+      if (getRank(runFields[field]) <= maxRank) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   int getHeapBytes() {
     return HEAP_BYTES
         + (runFields == null ? 0 : ARRAY_HEAP_BYTES + runFields.length * Integer.BYTES);
@@ -153,6 +165,10 @@ final class DiskObject {
         origin + Integer.toUnsignedLong(lastOffset),
         firstBlock,
         (char) countAndRank,
-        (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE);
+        getRank(countAndRank));
+  }
+
+  private static int getRank(int countAndRank) {
+    return (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE;
   }
 }

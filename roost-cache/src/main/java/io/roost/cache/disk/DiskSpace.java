@@ -1,6 +1,5 @@
 package io.roost.cache.disk;
 
-import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /** Frees blocks and index entries by rank. Confined to the filler's thread. */
@@ -22,20 +21,24 @@ final class DiskSpace {
     index = store.index;
   }
 
-  /** Call it after ranks have changed. */
-  void findLowestRank() {
-    evictRuns(0, -1);
-  }
-
   /** Evicts runs that rank well below {@code rank}, and returns whether the new blocks fit. */
   boolean freeBlocks(int blockCount, int rank) {
-    while (index.lowestRank <= rank - EVICTION_MARGIN) {
-      if (hasSpace(blockCount, 0)) {
-        return true;
+    while (true) {
+      long missingCount =
+          (long) index.blocks.getUsedCount() + blockCount - store.getCapacityBlocks();
+      double targetCount = Math.max(1, missingCount + EVICTED_SHARE * store.getCapacityBlocks());
+      long evictableCount = 0;
+      int maxRank = -1;
+      while (evictableCount < targetCount && maxRank < rank - EVICTION_MARGIN) {
+        evictableCount += index.getBlockCount(++maxRank);
       }
-      evictRuns(blockCount, index.lowestRank);
+      if (evictableCount == 0) {
+        return hasSpace(blockCount, RESERVED_SHARE);
+      } else if (hasSpace(blockCount, 0) || evictableCount < missingCount) {
+        return hasSpace(blockCount, 0);
+      }
+      evictRuns(blockCount, maxRank);
     }
-    return hasSpace(blockCount, RESERVED_SHARE);
   }
 
   private boolean hasSpace(int blockCount, double freeShare) {
@@ -43,17 +46,17 @@ final class DiskSpace {
         && index.getHeapShare() < 1 - freeShare;
   }
 
+  /** Evicts all runs below {@code maxRank}, and as many of that rank as the new blocks need. */
   private void evictRuns(int blockCount, int maxRank) {
-    var keptRanks = new IntSummaryStatistics();
     index.forEachObject(object -> {
-      for (BlockRun run : object.getRuns()) {
-        if (run.rank() <= maxRank && !hasSpace(blockCount, EVICTED_SHARE)) {
-          index.replaceRuns(object.getId(), List.of(run), List.of());
-        } else {
-          keptRanks.accept(run.rank());
+      if (object.hasRunUpTo(hasSpace(blockCount, EVICTED_SHARE) ? maxRank - 1 : maxRank)) {
+        for (BlockRun run : object.getRuns()) {
+          if (run.rank() < maxRank
+              || (run.rank() == maxRank && !hasSpace(blockCount, EVICTED_SHARE))) {
+            index.replaceRuns(object.getId(), List.of(run), List.of());
+          }
         }
       }
     });
-    index.lowestRank = keptRanks.getMin();
   }
 }

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the disk cannot change an answer. Callers name an immutable object that they have
  * resolved under the freshness rules. A block is used only if its checksum and its header show that
  * it was cut from verified bytes of that object and range, a restored page must also match the
- * caller's checksum, and any other outcome is a miss. A miss writes nothing: only the {@link
- * DiskFiller} does.
+ * caller's checksum, and any other outcome is a miss. Only the {@link DiskFiller} writes.
  */
 public final class DiskTier implements LocalDisk, AutoCloseable {
   /** Each runs up to 32 reads at once. More workers would make smaller, costlier batches. */
@@ -69,10 +68,8 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     this.allocator = allocator;
     this.nanoClock = nanoClock;
     store = new BlockStore(settings, files);
-    probeReads =
-        new ReadPool<>(PROBE_WORKER_COUNT, ReadPool.CHECK_TIMEOUT, store.failures, nanoClock);
-    rangeReads =
-        new ReadPool<>(RANGE_WORKER_COUNT, ReadPool.BULK_TIMEOUT, store.failures, nanoClock);
+    probeReads = new ReadPool<>(PROBE_WORKER_COUNT, store.failures, nanoClock);
+    rangeReads = new ReadPool<>(RANGE_WORKER_COUNT, store.failures, nanoClock);
     for (int i = 0; i < PROBE_WORKER_COUNT; i++) {
       var worker = new ProbeWorker(store, probeReads);
       startThread(
@@ -97,7 +94,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
 
   DiskFiller createFiller(PageSource source, FillEnvironment environment) {
     var created =
-        new DiskFiller(settings, store, wrapSource(source), environment, rates, nanoClock);
+        new DiskFiller(settings, store, wrapSource(source, false), environment, rates, nanoClock);
     filler = created;
     return created;
   }
@@ -106,13 +103,24 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
   public void onSegmentChange(String segment) {
     DiskFiller current = filler;
     if (current != null) {
-      current.offerChangedSegment(segment);
+      current.offerSegment(segment, /* isNewVersion= */ true);
     }
   }
 
   @Override
   public void applyRates(List<SegmentRate> newRates) {
-    newRates.forEach(rate -> rates.setRate(rate.segment(), rate.probeRate()));
+    DiskFiller current = filler;
+    for (SegmentRate rate : newRates) {
+      if (rates.setRate(rate.segment(), rate.probeRate()) && current != null) {
+        current.offerSegment(rate.segment(), /* isNewVersion= */ false);
+      }
+    }
+  }
+
+  @Override
+  public FetchedRange writeThrough(RangeRequest request, FetchedRange range) {
+    DiskFiller current = filler;
+    return current == null ? range : current.writeThrough.offerRange(request, range);
   }
 
   @Override
@@ -148,17 +156,30 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     return new Lookup(probe.result, hasPaid && RangeRead.isHeldBy(object, opening));
   }
 
-  /** Returns a source that prefers the disk to {@code fallback}. */
-  public PageSource wrapSource(PageSource fallback) {
+  /**
+   * Returns a source that prefers the disk to {@code fallback}.
+   *
+   * @param writesThrough whether the disk is offered what {@code fallback} supplies
+   */
+  public PageSource wrapSource(PageSource fallback, boolean writesThrough) {
     return new PageSource() {
       @Override
       public CompletableFuture<FetchedRange> readPages(PageRequest request) {
-        return readBytes(request, CompletableFuture.allOf(), () -> fallback.readPages(request));
+        return readBytes(request, CompletableFuture.allOf(), () -> readFallback(request));
       }
 
       @Override
       public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-        return readBytes(request, CompletableFuture.allOf(), () -> fallback.readDirectory(request));
+        return readBytes(request, CompletableFuture.allOf(), () -> readFallback(request));
+      }
+
+      private CompletableFuture<FetchedRange> readFallback(RangeRequest request) {
+        var result = new CompletableFuture<FetchedRange>();
+        RangeFutures.forwardResult(
+            fallback.readRange(request),
+            range -> writesThrough ? writeThrough(request, range) : range,
+            result);
+        return result;
       }
 
       @Override

@@ -8,7 +8,6 @@ import io.roost.protocol.placement.Placement;
 import io.roost.storage.SegmentVersion;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -35,10 +34,10 @@ final class FillPlan {
   private final SweepSchedule schedule;
   private final Queue<Retirement> retirements = new ArrayDeque<>();
 
-  /** With 64 reads of 50 ms, a reader loads 1,280 small objects a second. */
-  private final FillQueue smallObjects = new FillQueue(64, 2 << 20);
+  /** With 128 reads of 50 ms, a reader loads 2,560 small objects a second. */
+  private final FillQueue smallObjects = new FillQueue(128, 4 << 20);
 
-  /** The two queues' bytes are a quarter of the smallest pool of fetch buffers. */
+  /** The two queues' bytes are a third of the smallest pool of fetch buffers. */
   private final FillQueue largeObjects = new FillQueue(24, 5 << 20);
 
   private final List<FillQueue> queues = List.of(smallObjects, largeObjects);
@@ -75,14 +74,19 @@ final class FillPlan {
     return share.isSmall() ? smallObjects : largeObjects;
   }
 
-  /** Returns the best queue that may start a read. What ranks below all replicas waits for them. */
+  /**
+   * Returns the best queue that may start a read. What ranks below all replicas waits for them, and
+   * loads strictly by rank, since it could otherwise be evicted by what loads later.
+   */
   @Nullable FillQueue selectQueue() {
-    int bestRank = Math.max(smallObjects.getBestRank(), largeObjects.getBestRank());
-    int minRank = bestRank >= VersionShare.MIN_REPLICA_RANK ? VersionShare.MIN_REPLICA_RANK : 1;
-    return queues.stream()
-        .filter(queue -> queue.canStartRead() && queue.getBestRank() >= minRank)
-        .max(Comparator.comparingInt(FillQueue::getBestRank))
-        .orElse(null);
+    int smallRank = smallObjects.getBestRank();
+    int largeRank = largeObjects.getBestRank();
+    int minRank = Math.clamp(Math.max(smallRank, largeRank), 1, VersionShare.MIN_REPLICA_RANK);
+    boolean isLargeReady = largeRank >= minRank && largeObjects.canStartRead();
+    if (smallRank >= (isLargeReady ? largeRank : minRank) && smallObjects.canStartRead()) {
+      return smallObjects;
+    }
+    return isLargeReady ? largeObjects : null;
   }
 
   /** Forgets what ranks below data that did not fit. */
@@ -168,7 +172,7 @@ final class FillPlan {
           index.removeRuns(object.getId(), _ -> true);
         }
       });
-      space.findLowestRank();
+
       hasRanks = true;
     }
     return true;

@@ -23,7 +23,7 @@ final class ProbeWorker implements Runnable {
 
   @Override
   public void run() {
-    asyncReads = AsyncReads.tryCreate();
+    asyncReads = AsyncReads.tryCreate(pool::reportStall);
     pool.runWorker(
         BUFFER_BLOCKS,
         part -> Math.max(part.getBlockCount(), BUFFER_BLOCKS / AsyncReads.MAX_READ_COUNT),

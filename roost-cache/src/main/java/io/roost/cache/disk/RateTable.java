@@ -11,18 +11,23 @@ final class RateTable {
   private static final int SET_SIZE = 4;
   private static final int LEVEL_MASK = 0xFF;
   private static final int LEVEL_OF_ONE = 128;
-  private static final double LOG_OF_STEP = Math.log(2) / 4;
+  private static final int LEVELS_PER_DOUBLING = 4;
+  private static final double LOG_OF_STEP = Math.log(2) / LEVELS_PER_DOUBLING;
 
   private final int[] slots = new int[1 << 17];
 
-  void setRate(String segment, double probeRate) {
+  /** Returns whether the rate is new or has doubled. */
+  boolean setRate(String segment, double probeRate) {
     long hash = ObjectId.hashSegment(segment);
     long level =
         Math.round(LEVEL_OF_ONE + Math.max(-LEVEL_OF_ONE, Math.log(probeRate) / LOG_OF_STEP));
     int slot = findSlot(hash);
-    if (hasHash(slot, hash) || level > (slots[slot] & LEVEL_MASK)) {
+    boolean isKnown = hasHash(slot, hash);
+    long increase = level - (slots[slot] & LEVEL_MASK);
+    if (isKnown || increase > 0) {
       slots[slot] = ((int) hash & ~LEVEL_MASK) | Math.clamp(level, 0, LEVEL_MASK);
     }
+    return increase >= (isKnown ? LEVELS_PER_DOUBLING : 1);
   }
 
   /** Returns about the last rate, or 0 if it is unknown. */

@@ -18,17 +18,15 @@ import java.util.function.ToIntFunction;
  *
  * <p>A system call cannot be cancelled, so it fills its worker's own buffer, and a timer fails the
  * reads that take too long. A disk that hangs therefore holds only the workers, and while it holds
- * all of them, the pool refuses reads at once.
+ * all of them, the pool refuses reads at once. The timer cannot tell a slow disk from a busy CPU,
+ * so its timeout is long, and a worker reports a stall sooner if the kernel tells it of one.
  */
 final class ReadPool<T extends ReadPool.Read> {
-  /** About the store's latency, so a slow disk at most doubles the time of a miss. */
-  static final Duration CHECK_TIMEOUT = Duration.ofMillis(50);
-
-  static final Duration BULK_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private static final int MAX_QUEUED_READS = 16_384;
   private static final Executor TIMER =
-      CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   abstract static class Read {
     long deadlineNanos;
@@ -39,6 +37,7 @@ final class ReadPool<T extends ReadPool.Read> {
 
   /** A worker's reads in progress. */
   private final class Batch {
+    final Thread thread = Thread.currentThread();
     List<T> reads = List.of();
     long startNanos;
     boolean isRunning;
@@ -46,7 +45,7 @@ final class ReadPool<T extends ReadPool.Read> {
   }
 
   private final int workerCount;
-  private final Duration stuckTimeout;
+
   private final FailureCounter failures;
   private final LongSupplier nanoClock;
   private final Deque<T> checkReads = new ArrayDeque<>();
@@ -56,11 +55,9 @@ final class ReadPool<T extends ReadPool.Read> {
   private boolean isClosed;
   private volatile boolean isBypassed;
 
-  /** A worker counts as stuck once a batch has run for {@code stuckTimeout}. */
-  ReadPool(
-      int workerCount, Duration stuckTimeout, FailureCounter failures, LongSupplier nanoClock) {
+  ReadPool(int workerCount, FailureCounter failures, LongSupplier nanoClock) {
     this.workerCount = workerCount;
-    this.stuckTimeout = stuckTimeout;
+
     this.failures = failures;
     this.nanoClock = nanoClock;
   }
@@ -70,7 +67,7 @@ final class ReadPool<T extends ReadPool.Read> {
   }
 
   void submitReads(List<T> reads, boolean isCheck) {
-    long deadlineNanos = nanoClock.getAsLong() + (isCheck ? CHECK_TIMEOUT : BULK_TIMEOUT).toNanos();
+    long deadlineNanos = nanoClock.getAsLong() + TIMEOUT.toNanos();
     reads.forEach(read -> read.deadlineNanos = deadlineNanos);
     synchronized (this) {
       Deque<T> queue = isCheck ? checkReads : bulkReads;
@@ -102,6 +99,14 @@ final class ReadPool<T extends ReadPool.Read> {
         reads.forEach(Read::cancelRead);
       }
     }
+  }
+
+  /** Cancels the calling worker's reads, which the device has not completed in time. */
+  void reportStall() {
+    synchronized (this) {
+      batches.forEach(batch -> batch.isStuck |= batch.thread.equals(Thread.currentThread()));
+    }
+    applyTimeouts();
   }
 
   void close() {
@@ -149,7 +154,12 @@ final class ReadPool<T extends ReadPool.Read> {
   private void scheduleTimer() {
     if (!isTimerScheduled) {
       isTimerScheduled = true;
-      TIMER.execute(this::applyTimeouts);
+      TIMER.execute(() -> {
+        synchronized (this) {
+          isTimerScheduled = false;
+        }
+        applyTimeouts();
+      });
     }
   }
 
@@ -158,29 +168,27 @@ final class ReadPool<T extends ReadPool.Read> {
     synchronized (this) {
       long now = nanoClock.getAsLong();
       for (Batch batch : batches) {
-        if (!batch.reads.isEmpty()
-            && (isClosed || now - batch.reads.getFirst().deadlineNanos > 0)) {
+        batch.isStuck |= batch.isRunning && now - batch.startNanos > TIMEOUT.toNanos();
+        if (isClosed || batch.isStuck) {
           expired.addAll(batch.reads);
           batch.reads = List.of();
         }
-        batch.isStuck = batch.isRunning && now - batch.startNanos > stuckTimeout.toNanos();
       }
       isBypassed =
           isClosed || batches.stream().filter(batch -> batch.isStuck).count() == workerCount;
       for (Deque<T> queue : List.of(checkReads, bulkReads)) {
-        while (!queue.isEmpty() && (isClosed || now - queue.peek().deadlineNanos > 0)) {
+        while (!queue.isEmpty() && (isBypassed || now - queue.peek().deadlineNanos > 0)) {
           expired.add(queue.remove());
         }
       }
       if (!expired.isEmpty() && !isClosed) {
         failures.recordFailure(
-            DiskFailure.TIMEOUT, "a check's read took over 50 ms, or another 1 s");
+            DiskFailure.TIMEOUT, "the device took over 50 ms for a check, or a read took 1 s");
       }
-      isTimerScheduled = false;
+
       if (!checkReads.isEmpty()
           || !bulkReads.isEmpty()
-          || batches.stream()
-              .anyMatch(batch -> batch.isRunning && !(batch.isStuck && batch.reads.isEmpty()))) {
+          || batches.stream().anyMatch(batch -> batch.isRunning && !batch.isStuck)) {
         scheduleTimer();
       }
     }

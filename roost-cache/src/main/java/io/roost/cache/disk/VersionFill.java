@@ -39,6 +39,9 @@ final class VersionFill {
 
   boolean hasFailed;
 
+  /** Whether it has failed only because the store or a peer was busy. */
+  boolean wasRefused;
+
   private final DiskFiller filler;
   private final Role role;
   private final Priority priority;
@@ -75,11 +78,20 @@ final class VersionFill {
         isSmall
             || (stored == null
                 && !hasBase
+                // A peer sends no reply that long.
+                && share.isLoader()
                 && object.length() <= MAX_READ_LENGTH
                 && share.listKeys(role).cardinality() > object.lastKey() - object.firstKey());
+
     var request = new DirectoryRequest(share.version, isWhole, priority);
     boolean isOnDisk = stored != null && RangeRead.isHeldBy(stored, request);
-    filler.startRead(this, request, !isOnDisk, bytes -> acceptDirectory(request, bytes, isOnDisk));
+    // A directory is useless without space for some pages.
+    int spaceBytes = Math.max(request.getLength(), Math.min(object.length(), MAX_READ_LENGTH / 4));
+    filler.startRead(
+        this,
+        request,
+        isOnDisk ? 0 : spaceBytes,
+        bytes -> acceptDirectory(request, bytes, isOnDisk));
     if (hasBase && !hasFailed) {
       chain = filler.startChangeRead(this, found -> change = found.orElse(null));
     }
@@ -110,23 +122,17 @@ final class VersionFill {
     }
   }
 
+  /** Reports that the chunks {@code firstKey..lastKey} were written through. */
+  void skipKeys(int firstKey, int lastKey) {
+    missingKeys.clear(firstKey, lastKey + 1);
+  }
+
   private void acceptDirectory(DirectoryRequest request, MemorySegment bytes, boolean isOnDisk)
       throws IOException {
-    var object = share.version.object();
-    PageDirectory pages = request.parseDirectory(bytes);
-    if (request.includesPages()) {
-      // A source verifies only the directory of a whole object.
-      request.verifyBytes(bytes);
-      List<PageEntry> entries = PageEntry.listEntries(pages, 0, pages.getPageCount());
-      filler.writer.writePages(
-          share, 0, Character.MAX_VALUE, entries, bytes.asSlice(pages.getOffset(0)));
-    } else {
-      directory = pages;
+    if (!isOnDisk) {
+      filler.writer.writeObject(share, request, bytes);
     }
-    if (!isOnDisk && RangeReader.isDirectoryStored(object)) {
-      filler.writer.writeDirectory(
-          share, bytes.asSlice((long) object.directoryOffset() - request.getOffset()));
-    }
+    directory = request.includesPages() ? null : request.parseDirectory(bytes);
   }
 
   private void planKeys(PageDirectory pages) {
@@ -172,7 +178,7 @@ final class VersionFill {
       writeRange(range, MemorySegment.NULL);
     } else {
       var request = new PageRequest(share.version, range.pages(), priority);
-      filler.startRead(this, request, true, bytes -> writeRange(range, bytes));
+      filler.startRead(this, request, request.getLength(), bytes -> writeRange(range, bytes));
     }
   }
 

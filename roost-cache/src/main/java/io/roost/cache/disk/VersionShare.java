@@ -16,6 +16,8 @@ final class VersionShare {
   /** Two ranks are a factor of 2 in hits per byte. Data without a role has the lower half. */
   private static final int HALF_RANK_COUNT = 128;
 
+  static final int RANK_COUNT = 2 * HALF_RANK_COUNT;
+
   /** The rank within a half of one hit per second and byte. */
   private static final int RANK_OF_ONE = 96;
 
@@ -41,6 +43,7 @@ final class VersionShare {
   final ObjectId id;
   private final ObjectDescriptor object;
   private final SegmentRoles roles;
+  private final double hitRate;
   private final double hitsPerByte;
 
   VersionShare(SegmentVersion version, LocalAssignment assignment, RateTable rates) {
@@ -48,12 +51,14 @@ final class VersionShare {
     id = ObjectId.of(version);
     object = version.object();
     roles = assignment.getRoles(version.segment(), version.chooseLayout());
+    double copyCount =
+        roles
+            .getTarget()
+            .estimateCopyCount(object.length(), object.lastKey() - object.firstKey() + 1);
+    double probeRate = rates.getRate(id.segmentHash());
+    hitRate = probeRate / copyCount;
     hitsPerByte =
-        (rates.getRate(id.segmentHash()) + PRIOR_PROBE_RATE)
-            / roles
-                .getTarget()
-                .estimateCopyCount(object.length(), object.lastKey() - object.firstKey() + 1)
-            / Math.max(DiskBlock.LENGTH, object.length());
+        (probeRate + PRIOR_PROBE_RATE) / copyCount / Math.max(DiskBlock.LENGTH, object.length());
   }
 
   /** Returns the order of eviction. */
@@ -66,13 +71,19 @@ final class VersionShare {
   }
 
   /**
-   * Returns the order of loading. A small object may have replicas for several id ranges, and all
-   * but that of the first range load it late, so that they find it on that reader's disk.
+   * Returns the order of loading, which is at least {@link #getRank}. A small object costs one
+   * request at any length, so its measured hits count as if it had one block.
    */
   int getLoadRank(Role role) {
-    return role == Role.REPLICA && isSmall() && getRole(0, object.firstKey()) != Role.REPLICA
-        ? Math.max(MIN_REPLICA_RANK, getRank(Role.STANDBY))
-        : getRank(role);
+    int rank = getRank(role);
+    return role == Role.REPLICA && isSmall()
+        ? Math.max(rank, HALF_RANK_COUNT + convertToRank(hitRate / DiskBlock.LENGTH))
+        : rank;
+  }
+
+  /** Returns whether this reader reads the directory from the store for the others. */
+  boolean isLoader() {
+    return roles.listDirectorySources(object.firstKey(), object.lastKey(), _ -> true).isEmpty();
   }
 
   /** Returns whether the object is read and written whole. */
@@ -157,7 +168,8 @@ final class VersionShare {
     return Math.min(roles.getLastKey(key), object.lastKey());
   }
 
-  private Role getRole(int firstKey, int lastKey) {
+  /** Returns the strongest role in the chunks {@code firstKey..lastKey}. */
+  Role getRole(int firstKey, int lastKey) {
     return roles.getRole(
         Math.max(firstKey, object.firstKey()), Math.min(lastKey, object.lastKey()));
   }

@@ -1,5 +1,6 @@
 package io.roost.cache.load;
 
+import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.memory.PageStore;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
@@ -24,6 +25,11 @@ public interface LocalDisk {
 
         @Override
         public void applyRates(List<SegmentRate> rates) {}
+
+        @Override
+        public FetchedRange writeThrough(RangeRequest request, FetchedRange range) {
+          return range;
+        }
       };
 
   /**
@@ -49,4 +55,10 @@ public interface LocalDisk {
 
   /** Takes in fleet-wide rates, which rank its content. */
   void applyRates(List<SegmentRate> rates);
+
+  /**
+   * Offers bytes that another tier has supplied, so that the fill need not read them again. The
+   * request may be a peer's. The caller uses and closes the result instead of {@code range}.
+   */
+  FetchedRange writeThrough(RangeRequest request, FetchedRange range);
 }

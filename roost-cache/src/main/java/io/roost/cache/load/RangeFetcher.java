@@ -2,7 +2,9 @@ package io.roost.cache.load;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads byte ranges of immutable objects into bounded off-heap buffers. Thread-safe. */
 public interface RangeFetcher {
@@ -29,6 +31,24 @@ public interface RangeFetcher {
 
   /** Verified bytes. Closing returns the buffer to the pool, exactly once. */
   interface FetchedRange extends AutoCloseable {
+    /** Returns a range whose first {@link #close} runs {@code releaser}. */
+    static FetchedRange of(Supplier<MemorySegment> bytes, Runnable releaser) {
+      var isClosed = new AtomicBoolean();
+      return new FetchedRange() {
+        @Override
+        public MemorySegment getBytes() {
+          return bytes.get();
+        }
+
+        @Override
+        public void close() {
+          if (!isClosed.getAndSet(true)) {
+            releaser.run();
+          }
+        }
+      };
+    }
+
     /** Returns exactly the requested bytes, valid until {@link #close}. */
     MemorySegment getBytes();
 

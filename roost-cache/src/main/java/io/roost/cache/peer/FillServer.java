@@ -2,9 +2,11 @@ package io.roost.cache.peer;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.load.DirectoryRequest;
+import io.roost.cache.load.LocalDisk;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.SharedStoreReads.Read;
 import java.lang.foreign.MemorySegment;
@@ -54,6 +56,11 @@ public final class FillServer {
    * @param mayLoad whether to read all that is neither cached nor in flight from the store
    */
   public CompletableFuture<Void> prepareBytes(RangeRequest request, boolean mayLoad) {
+    return prepareBytes(request, mayLoad, /* isForPeer= */ true);
+  }
+
+  private CompletableFuture<Void> prepareBytes(
+      RangeRequest request, boolean mayLoad, boolean isForPeer) {
     CompletableFuture<?> firstRead = CompletableFuture.allOf();
     List<? extends RangeRequest> parts = splitRequest(request);
     var missingParts = new BitSet();
@@ -64,7 +71,7 @@ public final class FillServer {
         read.retainBytes();
         read.release();
         firstRead = i == 0 ? read.result : firstRead;
-      } else if (mayLoad && !isCached(parts.get(i))) {
+      } else if (mayLoad && !isCached(parts.get(i)) && !store.isOnDisk(parts.get(i))) {
         missingParts.set(i);
       }
     }
@@ -73,7 +80,10 @@ public final class FillServer {
         start = missingParts.nextSetBit(end)) {
       end = missingParts.nextClearBit(start);
       Read read =
-          loadRange(request instanceof PageRequest pages ? pages.slice(start, end) : request);
+          reads.addRead(request instanceof PageRequest pages ? pages.slice(start, end) : request);
+      read.retainBytes();
+      read.start();
+      var _ = (isForPeer ? cacheBytes(read) : read.result).whenComplete((_, _) -> read.release());
       firstRead = start == 0 ? read.result : firstRead;
     }
     return CompletableFuture.allOf(firstRead);
@@ -126,24 +136,27 @@ public final class FillServer {
   CompletableFuture<Integer> readPrefix(
       RangeRequest request, boolean mayLoad, MemorySegment destination) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(_ -> prepareBytes(request, mayLoad), worker)
+        .thenComposeAsync(_ -> prepareBytes(request, mayLoad, /* isForPeer= */ false), worker)
         .thenComposeAsync(
             _ -> runWithDiskBytes(request, () -> copyPrefix(request, destination)), worker);
   }
 
-  private Read loadRange(RangeRequest request) {
-    Read read = reads.addRead(request);
-    read.retainBytes();
-    read.start();
-    var _ =
-        read.result
-            .thenCombine(cache.confirmVersion(request.version()), (_, isConfirmed) -> isConfirmed)
-            .thenCompose(isConfirmed ->
-                isConfirmed
-                    ? cache.offerBytes(request, read.getBytes(request), worker)
-                    : CompletableFuture.allOf())
-            .whenComplete((_, _) -> read.release());
-    return read;
+  /** Offers a peer's read to the disk, and to memory unless the disk suffices. */
+  private CompletableFuture<Void> cacheBytes(Read read) {
+    RangeRequest request = read.request;
+    LocalDisk disk = store.getDisk();
+    CompletableFuture<Void> written =
+        read.result.thenRun(() -> disk.writeThrough(request, read.createView()).close());
+    boolean isWholeObject = request instanceof DirectoryRequest whole && whole.includesPages();
+    if (request.priority() == Priority.SCAN || (isWholeObject && !disk.equals(LocalDisk.NONE))) {
+      return written;
+    }
+    return written
+        .thenCombine(cache.confirmVersion(request.version()), (_, isConfirmed) -> isConfirmed)
+        .thenCompose(isConfirmed ->
+            isConfirmed
+                ? cache.offerBytes(request, read.getBytes(request), worker)
+                : CompletableFuture.allOf());
   }
 
   private boolean copyFromRead(RangeRequest part, MemorySegment destination) {

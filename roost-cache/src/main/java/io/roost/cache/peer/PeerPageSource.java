@@ -147,7 +147,9 @@ public final class PeerPageSource implements PageSource {
       return List.of(
           new Transfer(
               request,
-              isUsable -> roles.listDirectorySources(version.object().firstKey(), isUsable),
+              isUsable ->
+                  roles.listDirectorySources(
+                      version.object().firstKey(), version.object().lastKey(), isUsable),
               mayLoad));
     }
     List<PageEntry> pages = pageRequest.pages();

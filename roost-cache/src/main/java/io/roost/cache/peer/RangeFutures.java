@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Connects futures of buffers so that a cancellation leaks none. */
 public final class RangeFutures {
@@ -13,12 +14,23 @@ public final class RangeFutures {
   /** Completes {@code target} like {@code source}, and discards that if the target fails first. */
   public static void forwardResult(
       CompletableFuture<FetchedRange> source, CompletableFuture<FetchedRange> target) {
+    forwardResult(source, UnaryOperator.identity(), target);
+  }
+
+  /** As above. The result of {@code wrapper} owns its argument. */
+  public static void forwardResult(
+      CompletableFuture<FetchedRange> source,
+      UnaryOperator<FetchedRange> wrapper,
+      CompletableFuture<FetchedRange> target) {
     var _ =
         source.whenComplete((range, failure) -> {
           if (failure != null) {
             target.completeExceptionally(failure);
-          } else if (!target.complete(range)) {
-            range.close();
+            return;
+          }
+          FetchedRange wrapped = wrapper.apply(range);
+          if (!target.complete(wrapped)) {
+            wrapped.close();
           }
         });
     var _ = target.handle((_, failure) -> failure != null && source.cancel(false));

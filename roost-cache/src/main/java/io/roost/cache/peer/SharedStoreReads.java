@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,21 +69,8 @@ final class SharedStoreReads {
 
     /** Converts the caller's reference to a future whose cancellation or range releases it. */
     CompletableFuture<FetchedRange> transferReference() {
-      var isReleased = new AtomicBoolean();
-      var view =
-          new FetchedRange() {
-            @Override
-            public MemorySegment getBytes() {
-              return result.resultNow().getBytes();
-            }
-
-            @Override
-            public void close() {
-              if (!isReleased.getAndSet(true)) {
-                release();
-              }
-            }
-          };
+      FetchedRange view = createView();
+      release();
       CompletableFuture<FetchedRange> future = result.thenApply(_ -> view);
       var _ =
           future.exceptionally(_ -> {
@@ -92,6 +78,14 @@ final class SharedStoreReads {
             return view;
           });
       return future;
+    }
+
+    /** Returns a range with a reference of its own, whose bytes need the read to have succeeded. */
+    FetchedRange createView() {
+      synchronized (SharedStoreReads.this) {
+        referenceCount++;
+      }
+      return FetchedRange.of(() -> result.resultNow().getBytes(), this::release);
     }
 
     /** Keeps the bytes after their arrival, until they expire or newer ones exceed the limit. */

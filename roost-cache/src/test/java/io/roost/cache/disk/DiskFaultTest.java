@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -224,7 +225,7 @@ final class DiskFaultTest {
     disk.readFault =
         () -> {
           readCount.incrementAndGet();
-          disk.advanceClock(ReadPool.BULK_TIMEOUT.multipliedBy(2));
+          disk.advanceClock(ReadPool.TIMEOUT.multipliedBy(2));
           resumption.join();
         };
     try {
@@ -246,6 +247,20 @@ final class DiskFaultTest {
             Thread.sleep(1);
           }
         });
+  }
+
+  @Test
+  void answersAReadThatAPauseOfTheProcessDelays() {
+    disk.startTier(8 * MIB);
+    disk.readFault =
+        () -> {
+          disk.advanceClock(ReadPool.TIMEOUT.dividedBy(2));
+          // Lets the timer see the delay.
+          LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+        };
+
+    assertThat(disk.countUnansweredIds(version, 1)).isZero();
+    assertThat(disk.tier.getStatistics().failureCounts()).isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -282,6 +283,34 @@ final class DiskFillTest {
     disk.fillUntil(() -> disk.tier.holdsKeys(large, 0, Character.MAX_VALUE));
 
     assertThat(disk.tier.getStatistics().objectCount()).isOne();
+  }
+
+  @Test
+  void smallObjectsThatArriveTogetherShareAWrite() {
+    List<SegmentVersion> versions =
+        IntStream.range(0, 320)
+            .mapToObj(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)))
+            .toList();
+    var writeCount = new AtomicInteger();
+    disk.writeFault = writeCount::incrementAndGet;
+
+    disk.startTier(8 * MIB);
+
+    assertThat(writeCount).hasValueLessThan(32);
+    assertThat(versions).allMatch(version -> disk.countMisses(version) == 0);
+  }
+
+  @Test
+  void aSmallObjectWhoseRateArrivesDuringTheFillIsReadNext() {
+    IntStream.range(0, 1000).forEach(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)));
+    SegmentVersion rated = disk.publishSegment("rated", 120);
+    disk.openTier(8 * MIB);
+    disk.fillUntil(() -> disk.storeReadCount.get() > 0);
+
+    disk.setRate("rated", 0.1f);
+    disk.fillUntil(() -> disk.hasObject(rated));
+
+    assertThat(disk.storeReadCount).hasValueLessThan(200);
   }
 
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {

@@ -251,10 +251,18 @@ final class DiskFixture implements PageSource, AutoCloseable {
   /** Reads through the tier, and asserts that the bytes are the object's. */
   boolean isServedByDisk(RangeRequest request) {
     int initialCount = storeReadCount.get();
-    try (FetchedRange range = tier.wrapSource(this).readRange(request).join()) {
+    try (FetchedRange range = tier.wrapSource(this, false).readRange(request).join()) {
       assertThat(range.getBytes().mismatch(getStoredBytes(request))).isEqualTo(-1);
     }
     return storeReadCount.get() == initialCount;
+  }
+
+  /** Offers the store's bytes to the tier, as a miss or a peer's request does. */
+  void writeThrough(RangeRequest request) {
+    FetchedRange range = allocateBuffer(request.getLength());
+    range.getBytes().copyFrom(getStoredBytes(request));
+    tier.writeThrough(request, range).close();
+    filler.runStep();
   }
 
   boolean hasObject(SegmentVersion version) {

@@ -77,7 +77,7 @@ final class DiskMissTest {
     return new SegmentCache(
         CacheSettings.of(8 * MIB, MIB),
         new PageArena(8 * MIB),
-        disk.tier.wrapSource(disk),
+        disk.tier.wrapSource(disk, false),
         cacheTasks::add);
   }
 

@@ -81,6 +81,17 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void theFillOfAPeersDiskAddsNothingToTheLoadersMemory() {
+    var fleet = new FillFleet(6, THREE_BY_RANGE, RETAINED_BYTES, 1);
+
+    fleet.readers.forEach(reader -> fleet.assertResult(SCAN, reader.source.readRange(SCAN)));
+
+    assertThat(fleet.storeBytes).isEqualTo(SCAN.getLength());
+    assertThat(fleet.readers).allMatch(reader -> reader.cachedKeys.isEmpty());
+    fleet.expireReads();
+  }
+
+  @Test
   void theFirstReplicaFillsItsDiskFromItsOwnMemory() {
     var fleet = new FillFleet(1, THREE_BY_RANGE, RETAINED_BYTES, 1);
     Reader reader = fleet.readers.getFirst();

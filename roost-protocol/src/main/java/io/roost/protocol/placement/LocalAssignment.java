@@ -84,10 +84,12 @@ public final class LocalAssignment {
 
   /** This reader's roles in the partitions of one segment. */
   public final class SegmentRoles {
+    private final String segment;
     private final SegmentPlacement serving;
     private final SegmentPlacement target;
 
     private SegmentRoles(String segment, int layout) {
+      this.segment = segment;
       serving = assignment.serving().locateSegment(segment, layout);
       target = assignment.target().locateSegment(segment, layout);
     }
@@ -126,14 +128,15 @@ public final class LocalAssignment {
       return listSources(firstKey, target.getReplicaCount(), isResponsive);
     }
 
-    /** As {@link #listPageSources}, for the directory of an object that starts at that key. */
-    public List<FillSource> listDirectorySources(int firstKey, Predicate<Member> isResponsive) {
+    /** As {@link #listPageSources}, for the directory of an object with these chunk keys. */
+    public List<FillSource> listDirectorySources(
+        int firstKey, int lastKey, Predicate<Member> isResponsive) {
       if (target.isLocal()) {
-        // The reader of a tenant's first id cannot read all its directories from the store.
-        return listPageSources(firstKey, isResponsive).stream()
-            .map(source -> new FillSource(source.member(), false))
-            .toList();
+        // By name, because a tenant's thousands of objects all start at the same key.
+        int offset = Math.floorMod(Topology.mixBits(segment.hashCode()), lastKey - firstKey + 1);
+        return listPageSources(firstKey + offset, isResponsive);
       }
+
       int holderCount =
           target.getRule().isByRange()
               ? target.getTopology().getMemberCount()

@@ -12,8 +12,11 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.LocalAssignment.FillSource;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +30,32 @@ final class AssignmentTest {
               topology, Map.of("all", SegmentRule.ALL_READERS, "ended", new SegmentRule(true, 3))),
           new Placement(grown, Map.of("all", SegmentRule.ALL_READERS)),
           0.05f);
+
+  @Test
+  void eachObjectOfATenantHasOneLoaderAndItsReplicasShareThatWork() {
+    Topology local = topology.withMembers(topology.getMembers(), SCHEME.withLocalSpan(4096));
+    var shared = Assignment.of(1, new Placement(local, Map.of()));
+    int layout = PartitionScheme.chooseLayout(1000, 0, 4095);
+    Map<Member, Integer> loadCounts = new HashMap<>();
+
+    for (int i = 0; i < 400; i++) {
+      Set<Member> loaders = new HashSet<>();
+      for (Member member : local.getMembers()) {
+        SegmentRoles roles = new LocalAssignment(shared, member).getRoles("tenant-" + i, layout);
+        List<FillSource> sources = roles.listDirectorySources(0, 4095, peer -> true);
+        loaders.add(
+            sources.stream()
+                .filter(FillSource::mayLoad)
+                .map(FillSource::member)
+                .findAny()
+                .orElse(member));
+      }
+      assertThat(loaders).hasSize(1);
+      loadCounts.merge(loaders.iterator().next(), 1, Integer::sum);
+    }
+
+    assertThat(loadCounts.values()).allMatch(count -> count < 200);
+  }
 
   @Test
   void aRefinementFollowsWhatRelease0cd6bf2Decodes() {

@@ -5,14 +5,13 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.admission.Overload;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ final class BufferPool {
 
   // Guarded by this.
   private final BitSet freeUnits = new BitSet();
-  private final Set<Request> requests = new LinkedHashSet<>();
+  private final Queue<Request> requests = new ArrayDeque<>();
   private long usedFillBytes;
   private long scanProgressNanos = System.nanoTime();
 
@@ -124,24 +123,15 @@ final class BufferPool {
     freeUnits.clear(firstUnit, firstUnit + count);
     usedFillBytes += request.fillBytes;
     MemorySegment bytes = memory.asSlice((long) firstUnit * UNIT_LENGTH, request.length);
-    var isReleased = new AtomicBoolean();
-    return new FetchedRange() {
-      @Override
-      public MemorySegment getBytes() {
-        return bytes;
-      }
-
-      @Override
-      public void close() {
-        if (!isReleased.getAndSet(true)) {
-          synchronized (BufferPool.this) {
+    return FetchedRange.of(
+        () -> bytes,
+        () -> {
+          synchronized (this) {
             freeUnits.set(firstUnit, firstUnit + count);
             usedFillBytes -= request.fillBytes;
           }
           dispatchRequests();
-        }
-      }
-    };
+        });
   }
 
   private int findLowestRange(int count, int limit) {

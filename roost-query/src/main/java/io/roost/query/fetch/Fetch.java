@@ -102,7 +102,12 @@ final class Fetch {
   }
 
   boolean hasAttempt(Attempt.Phase phase) {
-    return attempts.stream().anyMatch(attempt -> attempt.phase == phase);
+    for (int i = 0; i < attempts.size(); i++) {
+      if (attempts.get(i).phase == phase) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the error that ends this fetch, or null if it should be retried. */

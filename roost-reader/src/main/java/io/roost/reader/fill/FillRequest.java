@@ -61,8 +61,13 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
   static FillRequest readFrom(ByteBuf input) {
     try {
       int flags = input.readUnsignedByte();
-      Priority priority = (flags & URGENT_FLAG) != 0 ? Priority.CHECK : Priority.PREFETCH;
       int hitsField = flags >>> HITS_SHIFT;
+      // Only the fill of a disk loads what has no expected hits.
+      boolean isDiskFill = hitsField == 1 && (flags & LOAD_FLAG) != 0;
+      Priority priority =
+          (flags & URGENT_FLAG) != 0
+              ? Priority.CHECK
+              : isDiskFill ? Priority.SCAN : Priority.PREFETCH;
       double expectedHits =
           hitsField == 0 ? priority.getDefaultHits() : Math.scalb(1.0, hitsField - HITS_BIAS);
       SegmentVersion version = readVersion(input);

@@ -19,8 +19,8 @@ public final class ReaderDisk implements AutoCloseable {
         settings == null ? null : new DiskTier(settings, allocator, TimeSlice::requestShortSlice);
   }
 
-  public PageSource wrapSource(PageSource fallback) {
-    return tier == null ? fallback : tier.wrapSource(fallback);
+  public PageSource wrapSource(PageSource fallback, boolean writesThrough) {
+    return tier == null ? fallback : tier.wrapSource(fallback, writesThrough);
   }
 
   public ScanFetcher wrapScanFetcher(ScanFetcher fallback) {

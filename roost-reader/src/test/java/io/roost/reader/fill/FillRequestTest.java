@@ -34,6 +34,7 @@ final class FillRequestTest {
     for (FillRequest request :
         List.of(
             PAGES,
+            new FillRequest(new DirectoryRequest(VERSION, true, Priority.SCAN), true),
             new FillRequest(new DirectoryRequest(VERSION, false, Priority.CHECK), false),
             new FillRequest(new DirectoryRequest(VERSION, true, Priority.CHECK), true))) {
       assertThat(FillRequest.readFrom(encodeRequest(request))).isEqualTo(request);

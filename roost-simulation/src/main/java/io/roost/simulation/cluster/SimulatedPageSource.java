@@ -62,7 +62,8 @@ final class SimulatedPageSource implements PageSource {
     int firstKey = version.object().firstKey();
     return readRange(
         request,
-        getRoles(version).listDirectorySources(firstKey, this::isResponsive),
+        getRoles(version)
+            .listDirectorySources(firstKey, version.object().lastKey(), this::isResponsive),
         cache ->
             request.includesPages()
                 ? cache.hasPage(version, firstKey)
