@@ -32,7 +32,7 @@ def test_duckdb_computes_the_same_buckets(client: roost.Client, cluster: Cluster
     sample, expected_sample = ids[::101].tolist(), is_member[::101].tolist()
     assert client.contains_each(EXPRESSION, sample).value == expected_sample
     for id, member in zip(sample[::500], expected_sample[::500], strict=True):
-        assert client.contains(EXPRESSION, id) == member
+        assert client.contains(EXPRESSION, id).value == member
         assert client.explain(EXPRESSION, id).value == roost.Explanation(member, {"bucket": True})
 
     reader = cluster.settings["readers"][0].removeprefix("http://")
