@@ -100,6 +100,40 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Explanation"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/memberships:
+    get:
+      tags: [reader]
+      operationId: listMemberships
+      summary: List the segments that hold an id
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - name: prefix
+          in: query
+          description: Only names that start with this text.
+          schema: {type: string}
+        - name: limit
+          in: query
+          description: The number of segments to check.
+          schema: {type: integer, minimum: 1, maximum: 256, default: 256}
+        - name: cursor
+          in: query
+          description: The previous page's next_cursor.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The segments that hold the id, in name order, and the versions of all that were checked.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [segments, versions, version_tags, next_cursor]
+                properties:
+                  segments: {type: array, items: {type: string}}
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
   /v1/count:
     get:
       tags: [reader]

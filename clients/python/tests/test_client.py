@@ -36,6 +36,22 @@ def test_queries_read_the_clients_own_publishes(client: roost.Client) -> None:
         client.contains("a EXCLUDING misspelt", 7)
 
 
+def test_memberships_include_the_clients_own_changes(client: roost.Client) -> None:
+    for name in ["m.a", "m.b", "m.c", "n"]:
+        client.publish_ids(name, [7])
+    deadline = time.monotonic() + 60
+    while client.list_memberships(7, "m.").value != ["m.a", "m.b", "m.c"]:
+        assert time.monotonic() < deadline
+
+    for version in range(2, 12, 2):
+        client.remove_ids("m.b", [7], roost.LoadOptions(allow_empty=True))
+        expected = roost.Result(["m.a", "m.c"], {"m.a": 1, "m.b": version, "m.c": 1})
+        assert client.list_memberships(7, "m.") == expected
+        client.add_ids("m.b", [7])
+    client.delete_segment("m.a")
+    assert client.list_memberships(7, "m.") == roost.Result(["m.b", "m.c"], {"m.b": 11, "m.c": 1})
+
+
 def test_events_and_exports_are_ordered_by_their_times(client: roost.Client) -> None:
     now = datetime.now(timezone(timedelta(hours=2)))
     earlier = now - timedelta(hours=1)

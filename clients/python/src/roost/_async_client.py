@@ -17,6 +17,7 @@ from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert
 from ._exchange import Attempt, Operation
 from ._ids import check_id, pack_ids
 from ._load import Load
+from ._memberships import list_memberships
 from ._native.asynchronous import AsyncDriver
 from ._native.frames import Refusal
 from ._native.settings import NativeSettings
@@ -129,6 +130,11 @@ class AsyncClient(BaseClient[_Connections]):
     ) -> "Result[NDArray[numpy.bool_]]":
         """As `contains_each`, with a NumPy array as the result's value."""
         return convert_to_array(await self._run_batch(self._begin_check(expression, pack_ids(ids))))
+
+    async def list_memberships(self, id: SupportsIndex, prefix: str = "") -> Result[list[str]]:
+        """Return the segments with `prefix` that hold the id. One under 2 s old may be missing."""
+        operation = list_memberships(self._begin_exchange, self.last_seen, id, prefix)
+        return await self._run_operation("reader", operation)
 
     async def aclose(self) -> None:
         """Close the connections."""

@@ -16,6 +16,7 @@ from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert
 from ._exchange import Attempt, Operation
 from ._ids import check_id, pack_ids
 from ._load import Load
+from ._memberships import list_memberships
 from ._native.blocking import BlockingDriver
 from ._native.frames import Refusal
 from ._native.settings import NativeSettings
@@ -114,6 +115,11 @@ class Client(BaseClient[_Connections]):
     ) -> "Result[NDArray[numpy.bool_]]":
         """As `contains_each`, with a NumPy array as the result's value."""
         return convert_to_array(self._run_check(self._begin_check(expression, pack_ids(ids))))
+
+    def list_memberships(self, id: SupportsIndex, prefix: str = "") -> Result[list[str]]:
+        """Return the segments with `prefix` that hold the id. One under 2 s old may be missing."""
+        operation = list_memberships(self._begin_exchange, self.last_seen, id, prefix)
+        return self._run_operation(operation)
 
     def close(self) -> None:
         """Close the connections."""

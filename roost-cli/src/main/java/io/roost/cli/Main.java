@@ -57,6 +57,7 @@ public final class Main {
               "count",
               "export",
               "explain",
+              "memberships",
               "split",
               "warm",
               "status"),

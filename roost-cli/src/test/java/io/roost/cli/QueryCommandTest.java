@@ -84,6 +84,14 @@ class QueryCommandTest {
   }
 
   @Test
+  void membershipsPrintsTheSegmentsThatHoldTheId() {
+    assertThat(runCommand(0, "memberships", "7").lines()).contains("eu:out.2", "vip");
+    assertThat(runCommand(0, "memberships", "0", "--prefix=eu:", "--json"))
+        .startsWith("{\"segments\":[],\"versions\":{\"eu:out.2\":1},\"version_tags\":");
+    assertThat(runCommand(2, "memberships", "4294967296")).isEmpty();
+  }
+
+  @Test
   void warmPrintsTheCachedShare() {
     assertThat(runCommand(0, "warm", "vip", "--for", "90s")).isEqualTo("100% cached");
     assertThat(runCommand(2, "warm", "vip", "--for", "2h")).isEmpty();

@@ -5,6 +5,8 @@ import io.roost.client.connection.ReaderEndpoint;
 import io.roost.client.connection.SingleCheck;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.HedgedCall;
+import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.client.rpc.Router;
 import io.roost.client.rpc.Router.Route;
 import io.roost.protocol.Deadline;
@@ -109,6 +111,27 @@ final class QueryDispatcher {
     Route route = createRoute(SegmentRule.ALL_READERS, "", ThreadLocalRandom.current().nextInt());
     return startQuery(
         tracked, route, request, Function.identity(), RequestClass.SCAN, scanTimeoutNanos);
+  }
+
+  /** Sends a request that names no segment to a random reader. */
+  <T> CompletableFuture<T> sendControlRequest(Request<T> request) {
+    Route route = createRoute(SegmentRule.ALL_READERS, "", ThreadLocalRandom.current().nextInt());
+    long nowNanos = getStartNanos();
+    RequestContext requestContext = createContext(RequestClass.SCAN, nowNanos + checkTimeoutNanos);
+    var call =
+        new HedgedCall<T, T>(context, request, requestContext, null) {
+          @Override
+          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            return router.findEndpoint(route, scope, excluded, context.getNowNanos());
+          }
+
+          @Override
+          protected T convertReply(T reply, Endpoint source, int epoch) {
+            return reply;
+          }
+        };
+    call.start(router.selectFirstEndpoint(route, nowNanos));
+    return call;
   }
 
   private static Route createRoute(SegmentRule rule, String name, int id) {

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.client.rpc.Router;
+import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
@@ -17,6 +18,8 @@ import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReaderStatus;
 import io.roost.protocol.wire.Requests;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +118,39 @@ public final class RoostClient implements AutoCloseable {
     var request = Requests.createExplain(tracked.createQuery(), unsignedId);
     return dispatcher.sendToReplica(
         tracked, unsignedId, request, answers -> Explanation.from(tracked.expression, answers));
+  }
+
+  /**
+   * Returns the segments with {@code prefix} that hold {@code id}, among those that the token may
+   * read. A segment that is under 2 s old may be missing.
+   */
+  public Memberships listMemberships(long id, String prefix) {
+    Ids.checkId("id", id);
+    var result = new Memberships(new ArrayList<>(), new LinkedHashMap<>());
+    for (String cursor = ""; ; ) {
+      List<String> names =
+          awaitResult(dispatcher.sendControlRequest(Requests.createList(prefix, cursor)));
+      addMemberships(id, names, result);
+      if (names.size() < Expression.MAX_OPERANDS) {
+        return result;
+      }
+      cursor = names.get(names.size() - 1);
+    }
+  }
+
+  private void addMemberships(long id, List<String> names, Memberships result) {
+    if (names.isEmpty()) {
+      return;
+    }
+    try {
+      QueryResult<Explanation> page = explain(String.join(" XOR ", names), id);
+      names.stream()
+          .filter(page.getValue().membershipBySegment()::get)
+          .forEach(result.segments()::add);
+      result.versions().putAll(page.getTaggedVersions());
+    } catch (RoostException error) {
+      addMemberships(id, error.removeDeletedSegments(names), result);
+    }
   }
 
   /** Returns the exact number of ids in the result of {@code expression}. */

@@ -1,5 +1,6 @@
 package io.roost.protocol;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -66,5 +67,15 @@ public class RoostException extends RuntimeException {
   @Override
   public String getMessage() {
     return String.valueOf(super.getMessage());
+  }
+
+  /** Returns {@code names} without those that this error reports as deleted, or throws this. */
+  public List<String> removeDeletedSegments(List<String> names) {
+    List<String> remaining =
+        names.stream().filter(name -> !getVersions().containsKey(name)).toList();
+    if (getCode() != ErrorCode.SEGMENT_NOT_FOUND || remaining.size() == names.size()) {
+      throw this;
+    }
+    return remaining;
   }
 }

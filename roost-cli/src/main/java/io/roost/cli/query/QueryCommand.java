@@ -7,8 +7,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.protocol.RoostException;
+import io.roost.protocol.TaggedVersion;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
@@ -92,15 +94,17 @@ public abstract class QueryCommand<T> implements Runnable {
   private String formatJson(QueryResult<T> result) {
     return formatJsonObject(json -> {
       writeJsonProperties(result.getValue(), json);
-      json.writeObjectPropertyStart("versions");
-      result.getVersions().forEach(json::writeNumberProperty);
-      json.writeEndObject();
-      json.writeObjectPropertyStart("version_tags");
-      for (String segment : result.getVersions().keySet()) {
-        json.writeStringProperty(segment, result.getVersionTag(segment));
-      }
-      json.writeEndObject();
+      writeVersions(json, result.getTaggedVersions());
     });
+  }
+
+  static void writeVersions(JsonGenerator json, Map<String, TaggedVersion> versions) {
+    json.writeObjectPropertyStart("versions");
+    versions.forEach((segment, version) -> json.writeNumberProperty(segment, version.number()));
+    json.writeEndObject().writeObjectPropertyStart("version_tags");
+    versions.forEach((segment, version) ->
+        json.writeStringProperty(segment, TaggedVersion.formatTag(version.tag())));
+    json.writeEndObject();
   }
 
   /** Uses the streaming API, because starting the object mapper takes longer than the query. */

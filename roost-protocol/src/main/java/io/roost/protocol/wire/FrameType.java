@@ -23,5 +23,7 @@ public enum FrameType {
   /** Announces a send. */
   WARM,
   /** Some operands of some ids of a check, between readers. */
-  CONTAINS_PART
+  CONTAINS_PART,
+  /** Segment names, as many as one expression can hold. */
+  LIST
 }

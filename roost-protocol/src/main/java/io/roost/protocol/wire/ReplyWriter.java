@@ -87,6 +87,12 @@ public final class ReplyWriter {
     Frames.endFrame(output, frameOffset);
   }
 
+  public void writeNames(ByteBuf output, int requestId, List<String> names) {
+    int frameOffset = beginReply(output, requestId);
+    names.forEach(name -> Frames.writeString(output, name));
+    Frames.endFrame(output, frameOffset);
+  }
+
   public void writePeerMessage(ByteBuf output, int requestId, byte[] message) {
     int frameOffset = beginReply(output, requestId);
     Frames.endFrame(output.writeBytes(message), frameOffset);

@@ -75,6 +75,7 @@ public final class RequestFrame {
       case SPLIT -> validateQuery(Frames.RANGE_LENGTH + Integer.BYTES, 1, 1);
       case HELLO -> validateHello();
       case MEMBER_LIST -> skipLongField();
+      case LIST -> validateList();
       case PING, CANCEL, STATUS, PEER_MESSAGE, FILL -> {}
       case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
     }
@@ -84,6 +85,14 @@ public final class RequestFrame {
     Arguments.checkRange(
         "protocol version", readShortField(), Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION);
     skipLongField();
+  }
+
+  private void validateList() {
+    expressionLength = readShortField();
+    bodyOffset += expressionLength;
+    if (bodyOffset > endOffset) {
+      throw createTruncationError();
+    }
   }
 
   private void validatePart() {
@@ -220,6 +229,7 @@ public final class RequestFrame {
     return expressionLength;
   }
 
+  /** Returns the expression of a query, or the prefix of LIST. */
   public String getExpressionText() {
     return buffer.toString(getExpressionOffset(), expressionLength, UTF_8);
   }

@@ -63,6 +63,17 @@ public final class Requests {
         payload -> AssignmentCodec.readAssignment(payload.skipBytes(Short.BYTES), known));
   }
 
+  /** Returns a request for the first 256 names with {@code prefix} after {@code startAfter}. */
+  public static Request<List<String>> createList(String prefix, String startAfter) {
+    return new ControlRequest<>(
+        FrameType.LIST,
+        output -> {
+          Frames.writeString(output, prefix);
+          output.writeCharSequence(startAfter, UTF_8);
+        },
+        payload -> readList(payload, Frames::readString));
+  }
+
   public static Request<byte[]> createPeerMessage(byte[] message) {
     Arguments.checkRange("message length", message.length, 0, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
     return new ControlRequest<>(

@@ -1,6 +1,7 @@
 package io.roost.query.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.Expression;
@@ -14,6 +15,8 @@ import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
+import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -288,32 +291,23 @@ public final class CheckEngine {
     return Cancellation.linkSource(running.copy(), admission);
   }
 
+  /** A XOR needs every operand, and like any check it sends each peer one request. */
   private CompletableFuture<Explanation> explainVersions(
       RequestContext context, Expression expression, ResolvedVersions versions, int id) {
-    int[] ids = {id};
-    List<CompletableFuture<CheckResult>> checks =
-        versions.toList().stream()
-            .map(version ->
-                check(
-                    context,
-                    prepare(version.segment()),
-                    RequestedVersions.exactly(version.version()),
-                    ids,
-                    true))
-            .toList();
-    CompletableFuture<Explanation> explanation =
-        CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
-            .thenApply(_ -> {
-              List<Boolean> members =
-                  checks.stream().map(check -> check.join().isMember(0)).toList();
-              byte[] values = new byte[members.size()];
-              for (int i = 0; i < values.length; i++) {
-                values[i] = members.get(i) ? Expression.TRUE : Expression.FALSE;
-              }
-              return new Explanation(
-                  versions, expression.evaluate(values, id) == Expression.TRUE, members);
-            });
-    Cancellation.onCancel(explanation, () -> checks.forEach(check -> check.cancel(false)));
-    return explanation;
+    PreparedExpression parity =
+        prepare(versions.toList().stream().map(SegmentVersion::segment).collect(joining(" XOR ")));
+    var cells = new OperandCells(versions.getSegmentCount(), 1);
+    return startCheck(
+        createRequest(context, parity, versions, new int[] {id}, cells, true),
+        _ -> {
+          byte[] values = new byte[versions.getSegmentCount()];
+          List<Boolean> members = new ArrayList<>();
+          for (int i = 0; i < values.length; i++) {
+            values[i] = cells.getCell(i, 0);
+            members.add(values[i] == Expression.TRUE);
+          }
+          return new Explanation(
+              versions, expression.evaluate(values, id) == Expression.TRUE, members);
+        });
   }
 }

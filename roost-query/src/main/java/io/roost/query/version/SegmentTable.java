@@ -112,14 +112,16 @@ final class SegmentTable {
     List<SegmentVersion> page = new ArrayList<>();
     for (byte[] block : blocks.tailMap(findBlock(start).getKey()).values()) {
       for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
-        SegmentVersion data = cursor.readEntry().data();
-        if (data == null || data.segment().compareTo(start) < 0) {
+        CatalogEntry entry = cursor.readEntry();
+        if (entry.segment().compareTo(start) < 0) {
           continue;
         }
-        if (!data.segment().startsWith(prefix) || page.size() >= limit) {
+        if (!entry.segment().startsWith(prefix) || page.size() >= limit) {
           return page;
         }
-        page.add(data);
+        if (entry.data() != null) {
+          page.add(entry.data());
+        }
       }
     }
     return page;

@@ -234,6 +234,13 @@ public final class VersionResolver implements AutoCloseable {
     return state.listSegments(prefix, startAfter, limit);
   }
 
+  /** As {@link #listSegments}. It reveals no version, so it ends no deferred switch. */
+  public List<String> listNames(String prefix, String startAfter, int limit) {
+    return state.listLatestVersions(prefix, startAfter, limit).stream()
+        .map(SegmentVersion::segment)
+        .toList();
+  }
+
   /** As {@link #listSegments}, for warming only. A short list keeps the catalog's lock free. */
   public List<SegmentVersion> listLatestVersions(String startAfter) {
     return state.listLatestVersions("", startAfter, /* limit= */ 256);

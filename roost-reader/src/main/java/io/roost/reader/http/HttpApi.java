@@ -111,6 +111,15 @@ public final class HttpApi {
         new Route((_, request, exchange) ->
             new WarmEndpoint(services).warmOperands(request.copyBody(), exchange)));
     routes.put(
+        "GET /v1/memberships",
+        new Route(
+            (query, _, exchange) ->
+                new MembershipEndpoint(services).listMemberships(query, exchange),
+            "id",
+            "prefix",
+            "limit",
+            "cursor"));
+    routes.put(
         "GET /v1/segments",
         new Route(
             (query, _, exchange) -> listSegments(query, exchange), "prefix", "limit", "cursor"));

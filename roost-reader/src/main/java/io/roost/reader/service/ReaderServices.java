@@ -1,6 +1,7 @@
 package io.roost.reader.service;
 
 import io.roost.cache.SegmentCache;
+import io.roost.protocol.Principal;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.memory.MemoryMonitor;
@@ -9,6 +10,8 @@ import io.roost.reader.fill.PeerFills;
 import io.roost.reader.fleet.FleetDriver;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -31,4 +34,12 @@ public record ReaderServices(
     RequestMetrics requestMetrics,
     ReaderMonitor monitor,
     MemoryMonitor memoryMonitor,
-    Executor background) {}
+    Executor background) {
+  /** Lists the names that {@code principal} may read, in the background. */
+  public CompletableFuture<List<String>> listNames(
+      Principal principal, String prefix, String startAfter, int limit) {
+    return CompletableFuture.supplyAsync(
+        () -> principal.listReadable(prefix, startAfter, limit, resolver::listNames, name -> name),
+        background);
+  }
+}

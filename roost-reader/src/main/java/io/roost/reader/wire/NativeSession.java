@@ -1,8 +1,11 @@
 package io.roost.reader.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Principal;
 import io.roost.protocol.RequestContext;
@@ -192,13 +195,17 @@ final class NativeSession implements Session {
         && (sentStoreIds.isEmpty() || !storeIds.contains(sentStoreIds.getFirst()));
   }
 
-  private PreparedExpression prepareQuery(ByteBuf input) {
+  private void checkServing() {
     if (wasStoreIdPending) {
       throw StoreIdentity.createPendingError();
     }
     if (services.fleet().hasLeft()) {
       throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "This reader has left the fleet");
     }
+  }
+
+  private PreparedExpression prepareQuery(ByteBuf input) {
+    checkServing();
     return frontEnd.prepareExpression(input).authorizeRead(getPrincipal());
   }
 
@@ -232,6 +239,16 @@ final class NativeSession implements Session {
       case PAGE -> readPage(frame, prepareQuery(input));
       case SPLIT -> splitRange(frame, prepareQuery(input));
       case WARM -> warmOperands(frame, prepareQuery(input));
+      case LIST -> {
+        checkServing();
+        String startAfter = frame.sliceBody().toString(UTF_8);
+        replyLater(
+            requestId,
+            Operation.OTHER,
+            services.listNames(
+                getPrincipal(), frame.getExpressionText(), startAfter, Expression.MAX_OPERANDS),
+            (output, names) -> replies.writeNames(output, requestId, names));
+      }
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
