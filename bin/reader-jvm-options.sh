@@ -11,7 +11,10 @@ read -ra limit_options <<<"${limit_text##*$'\n'}"
 
 # A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/check-latency.md.
 # Without the interval, its control thread wakes up to 1,000 times a second.
-collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10)
+collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10
+  # By default a quiet reader starts a cycle with a tenth of the heap free, which a fill allocates before
+  # the cycle ends. See journal/reader-heap-at-peak.md.
+  -XX:ShenandoahMinFreeThreshold=30)
 if ! "$JAVA_HOME/bin/java" "${collector_options[@]}" -Xms16m -Xmx16m -version &>/dev/null; then
   # Some JDK builds omit it. journal/reader-memory.md compares the other collectors.
   collector_options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=10)
