@@ -1,5 +1,6 @@
 package io.roost.cache;
 
+import io.roost.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.PageDirectory;
@@ -191,6 +192,27 @@ class CachePolicyTest {
     fixture.refusesPrefetch = true;
     walkInOrder(addObject("audience", 1, 1_000_000), 1_000_000);
     assertThat(fixture.cache.getStatistics().prefetchedBytes()).isZero();
+  }
+
+  @Test
+  void backsOffWhilePrefetchFailsAndThenResumesWithoutAProbe() {
+    SegmentVersion other = addObject("other", 1, 100);
+    runTicks(1, other);
+    runTicks(100, addObject("a", 1, 500_000));
+    SegmentVersion next = addObject("a", 2, 500_000);
+    var _ = fixture.cache.getDirectory(next);
+    fixture.runTasks();
+    fixture.readError = ErrorCode.STORE_UNAVAILABLE;
+    fixture.cache.onNewVersion(next);
+    fixture.runTasks();
+
+    fixture.readCount = 0;
+    runTicks(20, other);
+    assertThat(fixture.readCount).isLessThanOrEqualTo(20);
+
+    fixture.readError = null;
+    runTicks(70, other);
+    assertThat(runTicks(500, next)).isLessThan(10);
   }
 
   @Test

@@ -165,16 +165,19 @@ class StoreReadQueueTest {
     }
   }
 
-  @Test
-  void refusesAtOnceWhatCannotStartInTime() {
+  /** The store has no limit in the second case, where 160 connections carry 3,200 reads/s. */
+  @ParameterizedTest
+  @CsvSource({"105, 1000, 90", "Infinity, 10000, 3000"})
+  void refusesAtOnceWhatCannotStartInTime(double rateLimit, int missRate, int minGoodput) {
     var fleet = new ThrottledFleet(1);
-    fleet.rateLimit = 105;
-    Workload misses = fleet.addReader().addWorkload(1000, fleet.createKeys(256), CHECK, 1);
-    fleet.runSeconds(5);
+    fleet.rateLimit = rateLimit;
+    Workload misses = fleet.addReader().addWorkload(missRate, fleet.createKeys(256), CHECK, 1);
+
+  fleet.runSeconds(5);
     misses.expiredCount = 0;
     fleet.runSeconds(15);
 
-    assertThat(misses.completedCount).isGreaterThan(20 * 90);
+    assertThat(misses.completedCount).isGreaterThan(20 * minGoodput);
     assertThat(misses.expiredCount).isLessThan(misses.offeredCount / 50);
   }
 

@@ -69,7 +69,8 @@ final class ThrottledFleet {
             var request = new Request(workload, objectKeys.get(), priority, expectedHits);
             workload.offeredCount++;
             long timeoutNanos = request.read.getStartTimeoutNanos();
-            if (queue.offerRead(request.read, nowNanos + timeoutNanos, nowNanos)) {
+            if (queue.getQueuedCount() + inFlightCount < FetchScheduler.MAX_ACTIVE_FETCHES
+ && queue.offerRead(request.read, nowNanos + timeoutNanos, nowNanos)) {
               queue.startReads(nowNanos, this::tryStart);
             }
           });

@@ -1,5 +1,7 @@
 package io.roost.query.version;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.roost.query.fetch.StoreReadQueue;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,34 @@ class FallbackBudgetTest {
 
     assertThat(countAdmittedReads()).isEqualTo(7);
     assertFailsWith(ErrorCode.OVERLOADED, fixture.resolver.resolveSegment("vip")::join);
+  }
+
+  @Test
+  void yieldsTheStoresRequestRateToARebuildAndThenRecovers() {
+    var queue = new StoreReadQueue<Void>(0);
+    var nowNanos = new AtomicLong();
+    fixture.resolver.limitPointerReads(() -> queue.tryStartPointerRead(nowNanos.get()));
+    fixture.store.delete(CatalogHead.KEY);
+    fixture.requestListener =
+        key -> {
+          // As FetchScheduler.reserveRequests reports it.
+          queue.recordReservedResponse(key.startsWith("pointers/"), nowNanos.get(), nowNanos.get());
+          failRequest(key, "pointers/", StoreException.Kind.THROTTLED);
+        };
+    int admittedCount = 0;
+    for (int i = 0; i < 10; i++) {
+      fixture.advanceMillis(400);
+      nowNanos.addAndGet(400_000_000);
+      fixture.resolver.pollCatalog();
+      admittedCount = countAdmittedReads();
+    }
+    assertThat(admittedCount).isLessThan(5);
+
+    fixture.requestListener = _ -> {};
+    fixture.advanceMillis(60_000);
+    nowNanos.addAndGet(60_000_000_000L);
+    fixture.resolver.pollCatalog();
+    assertThat(countAdmittedReads()).isEqualTo(300);
   }
 
   /** Requests 300 segments at once, runs the reads that start, and returns their number. */
