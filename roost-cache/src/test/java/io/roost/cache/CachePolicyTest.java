@@ -1,9 +1,9 @@
 package io.roost.cache;
 
-import io.roost.protocol.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.PageDirectory;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.placement.KeyDistribution;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;

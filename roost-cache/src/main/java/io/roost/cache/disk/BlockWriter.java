@@ -121,9 +121,9 @@ final class BlockWriter {
     }
   }
 
-  /** Avoids a second run for pages that one write can hold. */
+  /** Keeps pages that one write can hold in one run, and their directory next to it. */
   private void reserveBuffer(int length) throws IOException {
-    if (getBufferedCount() + countBlocks(length) > BUFFER_BLOCKS) {
+    if (getBufferedCount() + countBlocks(length) >= BUFFER_BLOCKS) {
       flushBlocks();
     }
   }

@@ -1,64 +1,116 @@
 package io.roost.cache.disk;
 
 import io.roost.bitmap.ObjectDescriptor;
+import io.roost.cache.disk.ObjectTable.Slab;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry of the {@link DiskIndex}: the runs of one object, in ascending position and without
- * overlap. The runs are immutable and packed. Most objects are one run of all ids, which takes no
- * array.
+ * A short-lived view of an entry of the {@link ObjectTable}: a snapshot of one object's runs, in
+ * ascending position and without overlap. Most objects are one run of all ids and perhaps a block
+ * of directory after it, which fit in 64 bits.
+ *
+ * <p>The usage fields are the entry's own. Once it was removed, they may be another object's, which
+ * at worst advances a promotion or delays a retirement.
  */
 final class DiskObject {
-  private static final int HEAP_BYTES = 56;
-  private static final int ARRAY_HEAP_BYTES = 16;
   private static final int RUN_FIELD_COUNT = 6;
+
+  // Where the fields of inlineRuns start. The first block takes the bits below the first of them.
+  private static final int BLOCK_COUNT_SHIFT = 30;
+  private static final int RANK_SHIFT = 37;
+  private static final int DIRECTORY_RANK_SHIFT = 45;
+  private static final int DIRECTORY_LENGTH_SHIFT = 53;
 
   final long segmentHash;
   final long objectHash;
 
-  /** The next entry of the same bucket. */
-  volatile @Nullable DiskObject next;
+  private final Slab slab;
+  private final int offset;
+  private final long inlineRuns;
 
-  /**
-   * The blocks that probes have read since it was last worth opening. A lost update only delays a
-   * promotion.
-   */
-  char probedBlockCount;
-
-  /** Whether a probe has read it since the filler last cleared this. */
-  volatile boolean wasProbed;
-
-  /** The number of the last catalog sweep that needed it. Only the filler uses this. */
-  byte sweepNumber;
-
-  /** Whether its removal is scheduled. Only the filler uses this. */
-  boolean isRetiring;
-
-  /** {@link #RUN_FIELD_COUNT} for each run, or null for one run of all ids. */
+  /** {@link #RUN_FIELD_COUNT} for each run, or null if {@link #inlineRuns} holds them. */
   private final int @Nullable [] runFields;
 
-  private final int onlyFirstBlock;
-  private final int onlyCountAndRank;
+  DiskObject(
+      Slab slab,
+      int offset,
+      long segmentHash,
+      long objectHash,
+      long inlineRuns,
+      int @Nullable [] runFields) {
+    this.slab = slab;
+    this.offset = offset;
+    this.segmentHash = segmentHash;
+    this.objectHash = objectHash;
+    this.inlineRuns = inlineRuns;
+    this.runFields = runFields;
+  }
 
-  DiskObject(ObjectId id, List<BlockRun> runs) {
-    segmentHash = id.segmentHash();
-    objectHash = id.objectHash();
-    onlyFirstBlock = runs.getFirst().firstBlock();
-    onlyCountAndRank = packCountAndRank(runs.getFirst());
-    if (runs.equals(List.of(createOnlyRun()))) {
-      runFields = null;
-      return;
+  /** Returns 0 unless 64 bits can hold {@code runs}, of which there is at least one. */
+  static long packInlineRuns(ObjectId id, List<BlockRun> runs) {
+    BlockRun ids = runs.getFirst();
+    BlockRun last = runs.getLast();
+    long packed =
+        ids.firstBlock()
+            | ((long) ids.blockCount() << BLOCK_COUNT_SHIFT)
+            | ((long) ids.rank() << RANK_SHIFT);
+    if (runs.size() > 1) {
+      packed |= (long) last.rank() << DIRECTORY_RANK_SHIFT;
+      packed |= (last.lastPosition() - last.firstPosition() + 1) << DIRECTORY_LENGTH_SHIFT;
     }
+    boolean isLossless =
+        runs.size() == countInlineRuns(packed)
+            && ids.equals(unpackInlineRun(id.objectHash(), packed, 0))
+            && last.equals(unpackInlineRun(id.objectHash(), packed, runs.size() - 1));
+    return isLossless ? packed : 0;
+  }
+
+  static int[] packRunFields(List<BlockRun> runs) {
     var fields = IntBuffer.allocate(runs.size() * RUN_FIELD_COUNT);
     for (BlockRun run : runs) {
       fields.put((int) (run.sourceHash() >>> Integer.SIZE)).put((int) run.sourceHash());
       fields.put((int) run.firstPosition()).put((int) run.lastPosition());
       fields.put(run.firstBlock()).put(packCountAndRank(run));
     }
-    runFields = fields.array();
+    return fields.array();
+  }
+
+  /**
+   * Counts a probe's blocks, and returns true each time that the total has exceeded {@code
+   * maxCount}. Any thread may call it, and a lost update only delays that.
+   */
+  boolean recordProbe(int blockCount, int maxCount) {
+    int count = slab.probedBlockCounts[offset] + blockCount;
+    slab.probedBlockCounts[offset] = (char) (count > maxCount ? 0 : count);
+    slab.probedFlags[offset] = true;
+    return count > maxCount;
+  }
+
+  /** Returns whether a probe has read it since {@link #markRetiring}. */
+  boolean wasProbed() {
+    return slab.probedFlags[offset];
+  }
+
+  /** Returns whether its removal is scheduled. */
+  boolean isRetiring() {
+    return slab.retiringFlags[offset];
+  }
+
+  void markRetiring() {
+    slab.retiringFlags[offset] = true;
+    slab.probedFlags[offset] = false;
+  }
+
+  /** Returns the number of the last catalog sweep that needed it. */
+  byte getSweepNumber() {
+    return slab.sweepNumbers[offset];
+  }
+
+  void setSweepNumber(byte sweepNumber) {
+    slab.sweepNumbers[offset] = sweepNumber;
   }
 
   ObjectId getId() {
@@ -74,20 +126,12 @@ final class DiskObject {
   }
 
   boolean hasRunUpTo(int maxRank) {
-    if (runFields == null) {
-      return getRank(onlyCountAndRank) <= maxRank;
-    }
-    for (int field = RUN_FIELD_COUNT - 1; field < runFields.length; field += RUN_FIELD_COUNT) {
-      if (getRank(runFields[field]) <= maxRank) {
+    for (int i = 0; i < getRunCount(); i++) {
+      if (getRun(i).rank() <= maxRank) {
         return true;
       }
     }
     return false;
-  }
-
-  int getHeapBytes() {
-    return HEAP_BYTES
-        + (runFields == null ? 0 : ARRAY_HEAP_BYTES + runFields.length * Integer.BYTES);
   }
 
   @Nullable BlockRun findRun(long position) {
@@ -129,12 +173,12 @@ final class DiskObject {
   }
 
   private int getRunCount() {
-    return runFields == null ? 1 : runFields.length / RUN_FIELD_COUNT;
+    return runFields == null ? countInlineRuns(inlineRuns) : runFields.length / RUN_FIELD_COUNT;
   }
 
   private BlockRun getRun(int index) {
     if (runFields == null) {
-      return createOnlyRun();
+      return unpackInlineRun(objectHash, inlineRuns, index);
     }
     int field = index * RUN_FIELD_COUNT;
     return createRun(
@@ -145,8 +189,29 @@ final class DiskObject {
         runFields[field + 5]);
   }
 
-  private BlockRun createOnlyRun() {
-    return createRun(objectHash, 0, -1, onlyFirstBlock, onlyCountAndRank & Integer.MAX_VALUE);
+  private static int countInlineRuns(long packed) {
+    return packed >>> DIRECTORY_LENGTH_SHIFT == 0 ? 1 : 2;
+  }
+
+  private static BlockRun unpackInlineRun(long objectHash, long packed, int index) {
+    int firstBlock = getBits(packed, 0, BLOCK_COUNT_SHIFT);
+    int blockCount = getBits(packed, BLOCK_COUNT_SHIFT, RANK_SHIFT);
+    if (index == 0) {
+      int rank = getBits(packed, RANK_SHIFT, DIRECTORY_RANK_SHIFT);
+      return new BlockRun(
+          objectHash, 0, BlockRun.DIRECTORY_POSITION - 1, firstBlock, blockCount, rank);
+    }
+    return new BlockRun(
+        objectHash,
+        BlockRun.DIRECTORY_POSITION,
+        BlockRun.DIRECTORY_POSITION + (packed >>> DIRECTORY_LENGTH_SHIFT) - 1,
+        firstBlock + blockCount,
+        1,
+        getBits(packed, DIRECTORY_RANK_SHIFT, DIRECTORY_LENGTH_SHIFT));
+  }
+
+  private static int getBits(long packed, int startBit, int endBit) {
+    return (int) (packed >>> startBit) & ((1 << (endBit - startBit)) - 1);
   }
 
   /** The sign bit marks a run of the directory. */
@@ -165,10 +230,6 @@ final class DiskObject {
         origin + Integer.toUnsignedLong(lastOffset),
         firstBlock,
         (char) countAndRank,
-        getRank(countAndRank));
-  }
-
-  private static int getRank(int countAndRank) {
-    return (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE;
+        (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE);
   }
 }

@@ -4,8 +4,8 @@ import java.util.List;
 
 /** Frees blocks and index entries by rank. Confined to the filler's thread. */
 final class DiskSpace {
-  /** A run displaces only those with about half its hits per byte, which limits rewrites. */
-  private static final int EVICTION_MARGIN = 2;
+  /** A run displaces only those with under half its hits per byte, which limits rewrites. */
+  private static final int EVICTION_MARGIN = 3;
 
   /** One pass over the index frees this share of the space beyond what is needed. */
   private static final double EVICTED_SHARE = 0.005;

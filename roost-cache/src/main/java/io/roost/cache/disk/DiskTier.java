@@ -140,7 +140,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     if (object == null || probe.parts.isEmpty()) {
       return new Lookup(probe.result, false);
     }
-    object.wasProbed = true;
+
     int blockCount = 0;
     for (Probe.Part part : probe.parts) {
       blockCount += part.getBlockCount();
@@ -148,10 +148,10 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     readCount.add(probe.parts.size());
     checkReadCount.add(probe.parts.size());
     readBytes.add((long) blockCount * DiskBlock.LENGTH);
-    int probedCount = object.probedBlockCount + blockCount;
+
     var opening = new DirectoryRequest(version, CachedVersion.isReadWhole(version), Priority.CHECK);
-    boolean hasPaid = probedCount > BlockWriter.countBlocks(opening.getLength());
-    object.probedBlockCount = (char) (hasPaid ? 0 : probedCount);
+    boolean hasPaid = object.recordProbe(blockCount, BlockWriter.countBlocks(opening.getLength()));
+
     probeReads.submitReads(probe.parts, isCheck);
     return new Lookup(probe.result, hasPaid && RangeRead.isHeldBy(object, opening));
   }

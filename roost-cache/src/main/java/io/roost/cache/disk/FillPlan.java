@@ -3,6 +3,7 @@ package io.roost.cache.disk;
 import io.roost.cache.disk.FillQueue.Candidate;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.Placement;
 import io.roost.storage.SegmentVersion;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class FillPlan {
   /** Readers may serve a replaced version for 2 s. */
   static final Duration RETIREMENT_DELAY = Duration.ofSeconds(3);
+
+  /** A reader that has left usually returns within this time, and gets its slots back. */
+  static final Duration RESTART_DURATION = Duration.ofSeconds(60);
 
   private record Retirement(ObjectId id, String segment, long deadlineNanos) {}
 
@@ -48,6 +52,9 @@ final class FillPlan {
   private Placement placement = Assignment.EMPTY.target();
   private boolean hasRanks;
 
+  /** Standby copies without checks load from this time on. */
+  private long standbyStartNanos;
+
   /** At the start of the last sweep. */
   private boolean wasSpaceScarce;
 
@@ -60,7 +67,8 @@ final class FillPlan {
     this.store = store;
     index = store.index;
     space = new DiskSpace(store);
-    schedule = new SweepSchedule(nanoClock.getAsLong());
+    standbyStartNanos = nanoClock.getAsLong();
+    schedule = new SweepSchedule(standbyStartNanos);
   }
 
   /** Returns the number of candidates, and one more while a sweep is requested or running. */
@@ -81,7 +89,10 @@ final class FillPlan {
   @Nullable FillQueue selectQueue() {
     int smallRank = smallObjects.getBestRank();
     int largeRank = largeObjects.getBestRank();
-    int minRank = Math.clamp(Math.max(smallRank, largeRank), 1, VersionShare.MIN_REPLICA_RANK);
+    int minRank =
+        nanoClock.getAsLong() - standbyStartNanos < 0
+            ? VersionShare.MIN_REPLICA_RANK
+            : Math.clamp(Math.max(smallRank, largeRank), 1, VersionShare.MIN_REPLICA_RANK);
     boolean isLargeReady = largeRank >= minRank && largeObjects.canStartRead();
     if (smallRank >= (isLargeReady ? largeRank : minRank) && smallObjects.canStartRead()) {
       return smallObjects;
@@ -113,12 +124,13 @@ final class FillPlan {
   /** Does a short part of the periodic work, and returns whether more is waiting. */
   boolean updatePlan() {
     removeRetiredObjects();
-    Placement target = environment.assignment().get().getAssignment().target();
-    // Without an assignment, everything would count as another reader's.
-    if (target.topology().getMemberCount() == 0) {
+    LocalAssignment assignment = environment.assignment().get();
+    // Before its admission, everything would count as another reader's.
+    if (!assignment.isMember()) {
       return false;
     }
-    followPlacement(target);
+    followPlacement(assignment.getAssignment().target());
+
     if (queues.stream().anyMatch(FillQueue::needsSweep)
         || (store.isSpaceScarce() && !wasSpaceScarce)) {
       schedule.requestSweep();
@@ -144,7 +156,9 @@ final class FillPlan {
     Placement previous = placement;
     placement = target;
     if (target.topology().getId() != previous.topology().getId()) {
-      schedule.requestSweep();
+      schedule.requestUrgentSweep();
+      long delayNanos = target.topology().hasDepartedMembers() ? RESTART_DURATION.toNanos() : 0;
+      standbyStartNanos = nanoClock.getAsLong() + delayNanos;
     } else if (target != previous) {
       Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
           .filter(segment ->
@@ -168,7 +182,7 @@ final class FillPlan {
     sweptSegment = versions.isEmpty() ? null : versions.getLast().segment();
     if (sweptSegment == null) {
       index.forEachObject(object -> {
-        if (object.sweepNumber != index.sweepNumber && !object.isRetiring) {
+        if (object.getSweepNumber() != index.sweepNumber && !object.isRetiring()) {
           index.removeRuns(object.getId(), _ -> true);
         }
       });
@@ -200,7 +214,7 @@ final class FillPlan {
   /** Returns the segment's other objects on disk that a change set could start from. */
   List<DiskObject> listBases(VersionShare share) {
     List<DiskObject> objects = index.listVersions(share.id.segmentHash());
-    objects.removeIf(object -> object.isRetiring || object.objectHash == share.id.objectHash());
+    objects.removeIf(object -> object.isRetiring() || object.objectHash == share.id.objectHash());
     return objects;
   }
 
@@ -213,10 +227,9 @@ final class FillPlan {
     while (!retirements.isEmpty() && now - retirements.element().deadlineNanos >= 0) {
       Retirement retirement = retirements.remove();
       DiskObject object = index.findObject(retirement.id);
-      if (object != null && object.wasProbed) {
+      if (object != null && object.wasProbed()) {
         // Queries may have pinned it.
-        object.isRetiring = false;
-        retireObject(object, retirement.segment);
+        scheduleRetirement(object, retirement.segment);
         continue;
       }
       index.removeRuns(retirement.id, _ -> true);
@@ -230,15 +243,18 @@ final class FillPlan {
   }
 
   private void considerShare(VersionShare share, boolean isNewVersion) {
-    DiskObject stored = index.findObject(share.id);
-    Role role = share.findIncompleteRole(stored);
-    for (DiskObject object : index.listVersions(share.id.segmentHash())) {
-      object.sweepNumber = index.sweepNumber;
-      index.rankRuns(object.getId(), share, store.isSpaceScarce());
+    List<DiskObject> objects = index.listVersions(share.id.segmentHash());
+    DiskObject stored = null;
+    for (DiskObject object : objects) {
+      stored = object.objectHash == share.id.objectHash() ? object : stored;
+      object.setSweepNumber(index.sweepNumber);
+      index.rankRuns(object, share, store.isSpaceScarce());
     }
-    if (role == Role.NONE || share.isSmall()) {
+    Role role = share.findIncompleteRole(stored);
+    if (objects.size() > (stored == null ? 0 : 1) && (role == Role.NONE || share.isSmall())) {
       retireBases(share);
     }
+
     if (role != Role.NONE) {
       getQueue(share)
           .addCandidate(
@@ -247,12 +263,15 @@ final class FillPlan {
   }
 
   private void retireObject(DiskObject object, String segment) {
-    if (!object.isRetiring) {
-      object.isRetiring = true;
-      object.wasProbed = false;
-      retirements.add(
-          new Retirement(
-              object.getId(), segment, nanoClock.getAsLong() + RETIREMENT_DELAY.toNanos()));
+    if (!object.isRetiring()) {
+      scheduleRetirement(object, segment);
     }
+  }
+
+  private void scheduleRetirement(DiskObject object, String segment) {
+    object.markRetiring();
+    retirements.add(
+        new Retirement(
+            object.getId(), segment, nanoClock.getAsLong() + RETIREMENT_DELAY.toNanos()));
   }
 }

@@ -16,6 +16,7 @@ final class SweepSchedule {
   private long endNanos;
   private long durationNanos;
   private boolean isRequested = true;
+  private boolean isUrgent;
 
   SweepSchedule(long nowNanos) {
     endNanos = nowNanos - MIN_PAUSE.toNanos();
@@ -23,6 +24,12 @@ final class SweepSchedule {
 
   void requestSweep() {
     isRequested = true;
+  }
+
+  /** Sweeps may then take half of a core. */
+  void requestUrgentSweep() {
+    isRequested = true;
+    isUrgent = true;
   }
 
   boolean isRequested() {
@@ -35,10 +42,11 @@ final class SweepSchedule {
         isRequested
             ? Math.max(MIN_PAUSE.toNanos(), REQUESTED_PAUSE_FACTOR * durationNanos)
             : Math.max(PERIOD.toNanos(), PERIODIC_PAUSE_FACTOR * durationNanos);
-    if (nowNanos - endNanos < pauseNanos) {
+    if (nowNanos - endNanos < (isUrgent ? durationNanos : pauseNanos)) {
       return false;
     }
     isRequested = false;
+    isUrgent = false;
     durationNanos = 0;
     return true;
   }

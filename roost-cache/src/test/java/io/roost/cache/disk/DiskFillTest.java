@@ -7,6 +7,9 @@ import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.storage.SegmentVersion;
@@ -224,7 +227,7 @@ final class DiskFillTest {
     disk.setRate("first", 10);
     disk.finishFill();
     disk.setRate("first", 10);
-    disk.setRate("second", 13);
+    disk.setRate("second", 15);
     disk.runNextSweep();
     assertThat(disk.countMisses(first)).isZero();
 
@@ -260,7 +263,7 @@ final class DiskFillTest {
     disk.indexBytes = 6000;
     disk.startTier(8 * MIB);
 
-    assertThat(disk.tier.getStatistics().objectCount()).isBetween(90, 6000 / 56 + 32);
+    assertThat(disk.tier.getStatistics().objectCount()).isBetween(140, 6000 / 37 + 32);
   }
 
   @Test
@@ -311,6 +314,48 @@ final class DiskFillTest {
     disk.fillUntil(() -> disk.hasObject(rated));
 
     assertThat(disk.storeReadCount).hasValueLessThan(200);
+  }
+
+  @Test
+  void readsOnlyTheLastOfTheVersionsThatWerePublishedSinceItsLastStep() {
+    disk.startTier(8 * MIB);
+    for (int i = 0; i < 20; i++) {
+      disk.tier.onSegmentChange(disk.publishSegment("busy", 8).segment());
+    }
+
+    disk.finishFill();
+
+    assertThat(disk.storeReadCount).hasValue(1);
+    assertThat(disk.countMisses(disk.catalog.get("busy"))).isZero();
+  }
+
+  @Test
+  void standbyCopiesWithoutChecksLoadAtAQuarterOfTheWriteRate() {
+    IntStream.range(0, 20).forEach(index -> disk.publishSegment("segment-" + index, 120));
+    disk.assignment = DiskFixture.createAssignment(2);
+    disk.writeBytesPerSecond = MIB;
+
+    disk.startTier(8 * MIB);
+
+    long standbyCount =
+        disk.catalog.values().stream()
+            .filter(version -> listRequests(version, Role.REPLICA).isEmpty())
+            .count();
+    assertThat(disk.getElapsedTime()).isGreaterThan(Duration.ofMillis(4 * 120 * standbyCount));
+    assertThat(disk.catalog.values()).allMatch(version -> disk.countMisses(version) == 0);
+  }
+
+  @Test
+  void aRestartedReaderDoesNotSweepBeforeItsAdmission() {
+    disk.assignment =
+        new LocalAssignment(
+            disk.assignment.getAssignment(), new Member("other", new HostPort("127.0.0.1", 99)));
+    disk.publishSegment("small", 64);
+    disk.openTier(MIB);
+
+    disk.fillUntil(() -> disk.getElapsedTime().toSeconds() > 5);
+
+    assertThat(disk.tier.getStatistics().backlogCount()).isOne();
   }
 
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {

@@ -68,6 +68,10 @@ public final class LocalAssignment {
     return targetIndex == Topology.NO_MEMBER || isCold(self);
   }
 
+  public boolean isMember() {
+    return servingIndex != Topology.NO_MEMBER || targetIndex != Topology.NO_MEMBER;
+  }
+
   public boolean isCold(Member member) {
     return coldOrder.containsKey(member.incarnation());
   }

@@ -173,7 +173,7 @@ class StoreReadQueueTest {
     fleet.rateLimit = rateLimit;
     Workload misses = fleet.addReader().addWorkload(missRate, fleet.createKeys(256), CHECK, 1);
 
-  fleet.runSeconds(5);
+    fleet.runSeconds(5);
     misses.expiredCount = 0;
     fleet.runSeconds(15);
 

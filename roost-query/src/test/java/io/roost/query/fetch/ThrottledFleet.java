@@ -70,7 +70,7 @@ final class ThrottledFleet {
             workload.offeredCount++;
             long timeoutNanos = request.read.getStartTimeoutNanos();
             if (queue.getQueuedCount() + inFlightCount < FetchScheduler.MAX_ACTIVE_FETCHES
- && queue.offerRead(request.read, nowNanos + timeoutNanos, nowNanos)) {
+                && queue.offerRead(request.read, nowNanos + timeoutNanos, nowNanos)) {
               queue.startReads(nowNanos, this::tryStart);
             }
           });

@@ -1,11 +1,10 @@
 package io.roost.query.version;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.roost.query.fetch.StoreReadQueue;
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.ErrorCode;
+import io.roost.query.fetch.StoreReadQueue;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SnapshotReference;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
