@@ -1,6 +1,5 @@
 package io.roost.protocol.placement;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param cache null from a reader of release 0cd6bf2
  */
 public record LoadReport(
-    List<SegmentLoad> segments,
+    SegmentLoads segments,
     Map<List<String>, Integer> forwardedCounts,
     @Nullable CacheSample cache) {
   public static final LoadReport EMPTY = new LoadReport(List.of(), Map.of());
@@ -21,16 +20,10 @@ public record LoadReport(
     this(segments, forwardedCounts, CacheSample.EMPTY);
   }
 
-  /** Returns this report with only the {@code maxCount} segments that have the most probes. */
-  public LoadReport limitSegments(int maxCount) {
-    return segments.size() <= maxCount
-        ? this
-        : new LoadReport(
-            segments.stream()
-                .sorted(Comparator.comparingInt(SegmentLoad::probeCount).reversed())
-                .limit(maxCount)
-                .toList(),
-            forwardedCounts,
-            cache);
+  public LoadReport(
+      List<SegmentLoad> segments,
+      Map<List<String>, Integer> forwardedCounts,
+      @Nullable CacheSample cache) {
+    this(SegmentLoads.of(segments), forwardedCounts, cache);
   }
 }

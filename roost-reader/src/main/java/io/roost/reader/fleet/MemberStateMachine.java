@@ -60,8 +60,6 @@ final class MemberStateMachine extends StateMachine {
   /** A report in flight, the one that announces the drain, and one after the planner's tick. */
   private static final int DRAIN_REPORT_COUNT = 3;
 
-  private static final int MAX_REPORTED_SEGMENT_COUNT = 3000;
-
   final RateFeed rates = new RateFeed(this);
   volatile MemberState state = MemberState.JOINING;
   volatile LocalAssignment localAssignment;
@@ -223,7 +221,7 @@ final class MemberStateMachine extends StateMachine {
     unreachableIncarnations.clear();
     return new ReportMessage(
         status,
-        load.limitSegments(MAX_REPORTED_SEGMENT_COUNT),
+        load,
         AssignmentCodec.getTopologyIds(getAssignment()),
         changeId,
         List.copyOf(loadingSegments));

@@ -13,7 +13,7 @@ import io.roost.protocol.placement.AssignmentCodec;
 import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
-import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentLoads;
 import io.roost.reader.fleet.planner.MemberStatus;
 import java.util.List;
 import java.util.Map;
@@ -90,13 +90,7 @@ public record ReportMessage(
   }
 
   private void writeLoad(ByteBuf output) {
-    writeList(
-        output,
-        load.segments(),
-        segment -> {
-          writeString(output, segment.segment());
-          output.writeIntLE(segment.probeCount()).writeIntLE(segment.spreadCount());
-        });
+    load.segments().writeTo(output);
     writeList(
         output,
         load.forwardedCounts().entrySet(),
@@ -108,11 +102,11 @@ public record ReportMessage(
 
   private static LoadReport readLoad(ByteBuf input) {
     return new LoadReport(
-        readList(
-            input, () -> new SegmentLoad(readName(input), input.readIntLE(), input.readIntLE())),
+        SegmentLoads.readFrom(input),
         readList(input, () -> Map.entry(readList(input, () -> readName(input)), input.readIntLE()))
             .stream()
-            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Integer::sum)));
+            .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, Integer::sum)),
+        null);
   }
 
   private static String readName(ByteBuf input) {

@@ -169,7 +169,7 @@ public final class Planner {
 
   /** Returns how long to wait before all rates are distributed again. Young rates change fast. */
   public int getRateIntervalTicks() {
-    return Math.clamp(tickCount / 4, 2 * TICKS_PER_SECOND, 15 * TICKS_PER_SECOND);
+    return Math.clamp((int) rates.getExposureSeconds() / 4, 2, 15) * TICKS_PER_SECOND;
   }
 
   public void recordReport(MemberStatus status, LoadReport load) {
@@ -177,7 +177,7 @@ public final class Planner {
     if (isRestarting) {
       return;
     }
-    load.segments().forEach(rates::addLoad);
+    rates.addLoads(load.segments());
     ranges.addSample(load.cache());
     caches.addSample(load.cache());
     load.forwardedCounts()

@@ -1,14 +1,17 @@
 package io.roost.reader.fleet.planner;
 
-import io.roost.protocol.placement.SegmentLoad;
+import static io.roost.reader.fleet.planner.SegmentIndex.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.roost.protocol.SegmentNames;
+import io.roost.protocol.placement.SegmentLoads;
 import io.roost.protocol.placement.SegmentRate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,12 +22,12 @@ import java.util.stream.Stream;
  * restarts from a shorter one that contradicts it.
  */
 final class RateEstimator {
-  /** The heap of one segment's history, its name, its map entry and its listed rate. */
-  static final int SEGMENT_BYTES = 236;
+  /** The heap of one segment's history and of a name of 24 characters, with room for growth. */
+  static final int SEGMENT_BYTES = 136;
 
   private static final float[] WINDOW_SECONDS = {2, 15, 120, 900};
 
-  // A history is one array: three exponentially decayed fields per window, then four more.
+  // A history is a row of one array: three exponentially decayed fields per window, then four more.
   private static final int COUNT = 0;
   private static final int SPREAD_COUNT = 1;
   private static final int EXPOSURE = 2;
@@ -37,13 +40,18 @@ final class RateEstimator {
   /** The number of saves that had started before the segment's first probe. */
   private static final int SAVE_COUNT = NEW_COUNT + 3;
 
+  private static final int ROW_LENGTH = SAVE_COUNT + 1;
+
   private static final float CONTRADICTION_FACTOR = 3;
   private static final float MIN_SIGNIFICANT_COUNT = 10;
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
-  private final Map<String, float[]> histories = new HashMap<>();
-  private final float[] emptyHistory = new float[SAVE_COUNT + 1];
+  private final SegmentIndex segments = new SegmentIndex();
+  private final float[] emptyHistory = new float[ROW_LENGTH];
   private final int maxSegmentCount;
+
+  /** By segment index. A parameter {@code row} is the offset of a history in this array. */
+  private float[] histories = new float[0];
 
   /** The segments with no, one, two and more probes in the longest window. */
   private final int[] segmentCounts = new int[4];
@@ -53,35 +61,53 @@ final class RateEstimator {
   private double totalRate;
 
   RateEstimator(long heapBytes) {
-    maxSegmentCount = (int) (heapBytes / SEGMENT_BYTES);
+    maxSegmentCount = Math.clamp(heapBytes / SEGMENT_BYTES, 0, SegmentIndex.MAX_COUNT);
   }
 
-  void addLoad(SegmentLoad load) {
-    hasNewProbes |= load.probeCount() > 0;
-    if (histories.size() < maxSegmentCount || histories.containsKey(load.segment())) {
-      float[] history = histories.computeIfAbsent(load.segment(), _ -> emptyHistory.clone());
-      history[NEW_COUNT] += Math.max(0, load.probeCount());
-      history[NEW_SPREAD_COUNT] += Math.max(0, Math.min(load.spreadCount(), load.probeCount()));
+  void addLoads(SegmentLoads loads) {
+    loads.forEach((bytes, offset, length, probeCount, spreadCount) -> {
+      hasNewProbes |= probeCount > 0;
+      int row = findOrAddRow(bytes, offset, length);
+      if (row >= 0) {
+        histories[row + NEW_COUNT] += Math.max(0, probeCount);
+        histories[row + NEW_SPREAD_COUNT] += Math.max(0, Math.min(spreadCount, probeCount));
+      }
+    });
+  }
+
+  /** Returns a negative number if the name is invalid or there is no room for it. */
+  private int findOrAddRow(byte[] bytes, int offset, int length) {
+    int index = segments.findName(bytes, offset, length);
+    if (index == NOT_FOUND
+        && segments.getCount() < maxSegmentCount
+        && SegmentNames.isValid(new String(bytes, offset, length, US_ASCII))) {
+      index = segments.addName(bytes, offset, length);
+      if (index * ROW_LENGTH == histories.length) {
+        histories = Arrays.copyOf(histories, (index + 1 + index / 4) * ROW_LENGTH);
+      }
+      System.arraycopy(emptyHistory, 0, histories, index * ROW_LENGTH, ROW_LENGTH);
     }
+    return index * ROW_LENGTH;
   }
 
   /** Continues from an earlier planner's estimate. */
   void restoreRate(SegmentRate rate) {
-    float[] history = emptyHistory.clone();
+    byte[] name = rate.segment().getBytes(US_ASCII);
+    int row = findOrAddRow(name, 0, name.length);
+    if (row < 0) {
+      return;
+    }
     for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
       float exposure =
           Math.clamp(rate.exposureSeconds(), 1, WINDOW_SECONDS[window / WINDOW_LENGTH]);
-      history[window + COUNT] = rate.probeRate() * exposure;
-      history[window + SPREAD_COUNT] = rate.spreadRate() * exposure;
-      history[window + EXPOSURE] = exposure;
+      histories[row + window + COUNT] = rate.probeRate() * exposure;
+      histories[row + window + SPREAD_COUNT] = rate.spreadRate() * exposure;
+      histories[row + window + EXPOSURE] = exposure;
       emptyHistory[window + EXPOSURE] = Math.max(emptyHistory[window + EXPOSURE], exposure);
     }
-    history[ANNOUNCED_RATE] = rate.probeRate();
-    history[SAVE_COUNT] = Float.NEGATIVE_INFINITY;
-    if (histories.size() < maxSegmentCount) {
-      histories.put(rate.segment(), history);
-      totalRate += rate.probeRate();
-    }
+    histories[row + ANNOUNCED_RATE] = rate.probeRate();
+    histories[row + SAVE_COUNT] = Float.NEGATIVE_INFINITY;
+    totalRate += rate.probeRate();
   }
 
   /**
@@ -99,23 +125,23 @@ final class RateEstimator {
     for (int i = 0; i < decays.length; i++) {
       decays[i] = (float) Math.exp(-seconds / WINDOW_SECONDS[i]);
     }
-    advanceHistory(emptyHistory, seconds, decays);
+    advanceHistory(emptyHistory, 0, seconds, decays);
     totalRate = 0;
     Arrays.fill(segmentCounts, 0);
-    histories.forEach((segment, history) -> {
-      advanceHistory(history, seconds, decays);
-      restartIfContradicted(history);
-      float rate = getRate(history);
+    for (int row = 0; row < segments.getCount() * ROW_LENGTH; row += ROW_LENGTH) {
+      advanceHistory(histories, row, seconds, decays);
+      restartIfContradicted(row);
+      float rate = getRate(row);
       totalRate += rate;
-      segmentCounts[Math.min(3, Math.round(history[LONGEST + COUNT]))]++;
-      float higher = Math.max(rate, history[ANNOUNCED_RATE]);
-      if (higher > 2 * Math.min(rate, history[ANNOUNCED_RATE])
-          && higher * history[LONGEST + EXPOSURE] >= MIN_SIGNIFICANT_COUNT) {
-        history[ANNOUNCED_RATE] = rate;
-        changes.add(toRate(segment, history));
+      segmentCounts[Math.min(3, Math.round(histories[row + LONGEST + COUNT]))]++;
+      float higher = Math.max(rate, histories[row + ANNOUNCED_RATE]);
+      if (higher > 2 * Math.min(rate, histories[row + ANNOUNCED_RATE])
+          && higher * histories[row + LONGEST + EXPOSURE] >= MIN_SIGNIFICANT_COUNT) {
+        histories[row + ANNOUNCED_RATE] = rate;
+        changes.add(toRate(row));
       }
-    });
-    if (histories.size() >= maxSegmentCount) {
+    }
+    if (segments.getCount() >= maxSegmentCount) {
       removeColdestSegments();
     }
     return changes;
@@ -123,6 +149,11 @@ final class RateEstimator {
 
   double getTotalRate() {
     return totalRate;
+  }
+
+  /** Returns the time that the estimates cover, including that of restored ones. */
+  float getExposureSeconds() {
+    return emptyHistory[LONGEST + EXPOSURE];
   }
 
   boolean hasChangedSinceSave() {
@@ -136,54 +167,63 @@ final class RateEstimator {
 
   /** Returns the rates, highest first, of the segments that the last complete save may lack. */
   List<SegmentRate> listUnsavedRates() {
-    return selectRates(history -> history[SAVE_COUNT] >= emptyHistory[SAVE_COUNT] - 1);
+    return selectRates(row -> histories[row + SAVE_COUNT] >= emptyHistory[SAVE_COUNT] - 1);
   }
 
   /** Returns the rates of at least {@code minRate}, highest first. */
   List<SegmentRate> listRates(double minRate) {
-    return selectRates(history -> getRate(history) >= minRate);
+    return selectRates(row -> getRate(row) >= minRate);
   }
 
-  private List<SegmentRate> selectRates(Predicate<float[]> historyFilter) {
-    return histories.entrySet().stream()
-        .filter(entry -> historyFilter.test(entry.getValue()))
-        .map(entry -> toRate(entry.getKey(), entry.getValue()))
+  private List<SegmentRate> selectRates(IntPredicate rowFilter) {
+    return streamRows()
+        .filter(rowFilter)
+        .mapToObj(this::toRate)
         .sorted(Comparator.comparingDouble(SegmentRate::probeRate).reversed())
         .toList();
   }
 
+  private IntStream streamRows() {
+    return IntStream.range(0, segments.getCount()).map(index -> index * ROW_LENGTH);
+  }
+
   /**
-   * Returns the Good-Turing rate of each of {@code segments} that has had no probe: together they
-   * have the rate of the segments with one probe. The list is empty unless such a segment is likely
-   * to be probed soon, as in a young fleet whose traffic reaches most of the catalog.
+   * Returns the Good-Turing rate of each of {@code names} that has had no probe: together they have
+   * the rate of the segments with one probe. The list is empty unless such a segment is likely to
+   * be probed soon, as in a young fleet whose traffic reaches most of the catalog.
    */
-  List<SegmentRate> listUnprobedRates(Stream<String> segments) {
+  List<SegmentRate> listUnprobedRates(Stream<String> names) {
     long singletonCount = segmentCounts[1];
     if (singletonCount < MIN_SIGNIFICANT_COUNT) {
       return List.of();
     }
     long maxCount =
         Math.min(
-            MAX_UNPROBED_PER_SINGLETON * singletonCount, (long) maxSegmentCount - histories.size());
+            MAX_UNPROBED_PER_SINGLETON * singletonCount,
+            (long) maxSegmentCount - segments.getCount());
     List<String> unprobed =
-        segments.filter(segment -> !histories.containsKey(segment)).limit(maxCount + 1).toList();
-    float exposure = Math.max(1, emptyHistory[LONGEST + EXPOSURE]);
+        names
+            .filter(
+                name -> segments.findName(name.getBytes(US_ASCII), 0, name.length()) == NOT_FOUND)
+            .limit(maxCount + 1)
+            .toList();
+    float exposure = Math.max(1, getExposureSeconds());
     float rate = Math.min(1, (float) singletonCount / unprobed.size()) / exposure;
     return unprobed.size() > maxCount
         ? List.of()
         : unprobed.stream().map(segment -> new SegmentRate(segment, rate, rate, exposure)).toList();
   }
 
-  private static void advanceHistory(float[] history, float seconds, float[] decays) {
-    for (int window = 0; window <= LONGEST; window += WINDOW_LENGTH) {
-      float decay = decays[window / WINDOW_LENGTH];
-      history[window + COUNT] = decayCount(history[window + COUNT], decay) + history[NEW_COUNT];
-      history[window + SPREAD_COUNT] =
-          decayCount(history[window + SPREAD_COUNT], decay) + history[NEW_SPREAD_COUNT];
-      history[window + EXPOSURE] = history[window + EXPOSURE] * decay + seconds;
+  private static void advanceHistory(float[] fields, int row, float seconds, float[] decays) {
+    for (int i = 0, window = row; i < decays.length; i++, window += WINDOW_LENGTH) {
+      fields[window + COUNT] =
+          decayCount(fields[window + COUNT], decays[i]) + fields[row + NEW_COUNT];
+      fields[window + SPREAD_COUNT] =
+          decayCount(fields[window + SPREAD_COUNT], decays[i]) + fields[row + NEW_SPREAD_COUNT];
+      fields[window + EXPOSURE] = fields[window + EXPOSURE] * decays[i] + seconds;
     }
-    history[NEW_COUNT] = 0;
-    history[NEW_SPREAD_COUNT] = 0;
+    fields[row + NEW_COUNT] = 0;
+    fields[row + NEW_SPREAD_COUNT] = 0;
   }
 
   /** Rounds a negligible count to zero, because arithmetic on subnormal numbers is slow. */
@@ -191,14 +231,17 @@ final class RateEstimator {
     return count < 1e-3f ? 0 : count * decay;
   }
 
-  private static void restartIfContradicted(float[] history) {
-    for (int window = 0; window < LONGEST; window += WINDOW_LENGTH) {
-      float expectedCount = getRate(history) * history[window + EXPOSURE];
-      float lower = Math.min(expectedCount, history[window + COUNT]);
-      float higher = Math.max(expectedCount, history[window + COUNT]);
+  private void restartIfContradicted(int row) {
+    float rate = getRate(row);
+    for (int window = row; window < row + LONGEST; window += WINDOW_LENGTH) {
+      float expectedCount = rate * histories[window + EXPOSURE];
+      float lower = Math.min(expectedCount, histories[window + COUNT]);
+      float higher = Math.max(expectedCount, histories[window + COUNT]);
       if (higher > CONTRADICTION_FACTOR * (lower + 2)) {
-        for (int longer = window + WINDOW_LENGTH; longer <= LONGEST; longer += WINDOW_LENGTH) {
-          System.arraycopy(history, window, history, longer, WINDOW_LENGTH);
+        for (int longer = window + WINDOW_LENGTH;
+            longer <= row + LONGEST;
+            longer += WINDOW_LENGTH) {
+          System.arraycopy(histories, window, histories, longer, WINDOW_LENGTH);
         }
         return;
       }
@@ -206,26 +249,32 @@ final class RateEstimator {
   }
 
   private void removeColdestSegments() {
-    double[] rates = histories.values().stream().mapToDouble(RateEstimator::getRate).toArray();
-    Arrays.sort(rates);
-    histories.values().removeIf(history -> getRate(history) <= rates[rates.length / 10]);
+    double[] rates = streamRows().mapToDouble(this::getRate).sorted().toArray();
+    int[] indexes =
+        IntStream.range(0, rates.length)
+            .filter(index -> getRate(index * ROW_LENGTH) > rates[rates.length / 10])
+            .toArray();
+    for (int i = 0; i < indexes.length; i++) {
+      System.arraycopy(histories, indexes[i] * ROW_LENGTH, histories, i * ROW_LENGTH, ROW_LENGTH);
+    }
+    segments.retainNames(indexes);
   }
 
-  private static float getRate(float[] history) {
-    return history[LONGEST + COUNT] / Math.max(1, history[LONGEST + EXPOSURE]);
+  private float getRate(int row) {
+    return histories[row + LONGEST + COUNT] / Math.max(1, histories[row + LONGEST + EXPOSURE]);
   }
 
   /** A single probe gets the Good-Turing rate, which is low if few segments get a second one. */
-  private SegmentRate toRate(String segment, float[] history) {
+  private SegmentRate toRate(int row) {
     float factor =
-        history[LONGEST + COUNT] < 1.5f
+        histories[row + LONGEST + COUNT] < 1.5f
             ? Math.min(1, (2f * segmentCounts[2] + 1) / (segmentCounts[1] + 1))
             : 1;
-    float exposure = Math.max(1, history[LONGEST + EXPOSURE]);
+    float exposure = Math.max(1, histories[row + LONGEST + EXPOSURE]);
     return new SegmentRate(
-        segment,
-        factor * getRate(history),
-        factor * history[LONGEST + SPREAD_COUNT] / exposure,
+        segments.getName(row / ROW_LENGTH),
+        factor * getRate(row),
+        factor * histories[row + LONGEST + SPREAD_COUNT] / exposure,
         exposure);
   }
 }

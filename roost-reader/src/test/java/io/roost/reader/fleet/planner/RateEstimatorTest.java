@@ -2,7 +2,10 @@ package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentLoads;
 import io.roost.protocol.placement.SegmentRate;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +25,7 @@ final class RateEstimatorTest {
   @Test
   void ratesUnprobedSegmentsOnlyIfTrafficReachesMuchOfTheCatalog() {
     var young = new RateEstimator(16 << 20);
-    IntStream.range(0, 200).forEach(i -> young.addLoad(new SegmentLoad("s" + i, 1, 1)));
+    IntStream.range(0, 200).forEach(i -> addLoad(young, "s" + i, 1));
     var _ = young.endInterval(1);
     assertThat(young.listUnprobedRates(IntStream.range(0, 600).mapToObj(i -> "s" + i)))
         .hasSize(400)
@@ -52,7 +55,7 @@ final class RateEstimatorTest {
   @Test
   void forgetsTheColdestSegmentsWhenItsHeapIsFull() {
     for (int i = 0; i < 1000; i++) {
-      estimator.addLoad(new SegmentLoad("cold-" + i, 1, 1));
+      addLoad(estimator, "cold-" + i, 1);
     }
     runSecond(0);
 
@@ -62,10 +65,47 @@ final class RateEstimatorTest {
         .contains("vip", "steady");
   }
 
+  @Test
+  void keepsEachNameWithItsRateThroughGrowthAndRemovals() {
+    var large = new RateEstimator(2000L * RateEstimator.SEGMENT_BYTES);
+    for (int second = 0; second < 10; second++) {
+      IntStream.range(0, 3000).forEach(i -> addLoad(large, "s" + i * 7 % 3000, 1 + i * 7 % 3000));
+      var _ = large.endInterval(1);
+    }
+    assertThat(large.listRates(0))
+        .hasSizeBetween(1500, 2000)
+        .extracting(SegmentRate::segment)
+        .doesNotHaveDuplicates();
+    assertThat(large.listRates(2990))
+        .isNotEmpty()
+        .allMatch(rate -> rate.segment().equals("s" + (Math.round(rate.probeRate()) - 1)));
+  }
+
+  @Test
+  void aReportKeepsTheSegmentsWithTheMostProbesAndNoInvalidName() {
+    var large = new RateEstimator(16 << 20);
+    List<SegmentLoad> loads =
+        IntStream.range(0, 5000)
+            .mapToObj(i -> new SegmentLoad(i == 4999 ? "not valid" : "s" + i, 10 + i / 1500, 0))
+            .toList();
+    ByteBuf message = Unpooled.buffer().writeByte(0).skipBytes(1);
+    SegmentLoads.of(loads).writeTo(message);
+    large.addLoads(SegmentLoads.readFrom(message));
+    var _ = large.endInterval(1);
+
+    assertThat(message.isReadable()).isFalse();
+    assertThat(large.listRates(0)).hasSize(2999);
+    assertThat(large.listRates(12)).hasSize(1999);
+  }
+
   private List<SegmentRate> runSecond(int probeCount) {
-    estimator.addLoad(new SegmentLoad("steady", 50, 50));
-    estimator.addLoad(new SegmentLoad("vip", probeCount, probeCount));
+    addLoad(estimator, "steady", 50);
+    addLoad(estimator, "vip", probeCount);
     return estimator.endInterval(1);
+  }
+
+  private static void addLoad(RateEstimator target, String segment, int probeCount) {
+    target.addLoads(SegmentLoads.of(List.of(new SegmentLoad(segment, probeCount, probeCount))));
   }
 
   private float getRate() {
