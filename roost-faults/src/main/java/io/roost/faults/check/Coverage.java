@@ -34,7 +34,11 @@ final class Coverage {
     POLICY_CONFLICT,
     POLICY_CHANGE_TO_SAME_VALUES,
     BACKUP_DURING_LOADS,
-    RESTORE
+    RESTORE,
+    SUPERSEDED_EVENT,
+    LATE_EXPORT,
+    TIMED_REPEAT,
+    LATEST_CHECK
   }
 
   /** What must happen to a request of each kind of load, and to a policy change. */

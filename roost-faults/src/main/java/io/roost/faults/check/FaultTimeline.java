@@ -1,6 +1,8 @@
 package io.roost.faults.check;
 
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Exchange;
+import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Trace;
 import java.io.IOException;
 import java.util.List;
@@ -54,6 +56,15 @@ final class FaultTimeline {
         .mapToLong(Event.PointerDamage::startMicros)
         .min()
         .orElse(SegmentHistory.NEVER);
+  }
+
+  boolean explainsCorruption(Exchange exchange) {
+    return exchange.getOutcome() == Outcome.CORRUPT_DATA
+        && overlapsInjection(
+            Event.Effect.CORRUPTION,
+            Trace.ANY_READER,
+            exchange.startMicros(),
+            exchange.endMicros());
   }
 
   boolean overlapsPointerDamage(int segmentIndex, long startMicros, long endMicros) {

@@ -1,6 +1,6 @@
 package io.roost.faults.check;
 
-/** What a violation breaks. P1 to P15 are listed in docs/guarantees.md. */
+/** What a violation breaks. P1 to P16 are listed in docs/guarantees.md. */
 public enum Promise {
   P1,
   P2,
@@ -17,6 +17,7 @@ public enum Promise {
   P13,
   P14,
   P15,
+  P16,
   /** The run reached every case of the update rules. */
   COVERAGE,
   /** An error code has only its documented causes. */

@@ -271,7 +271,7 @@ final class UpdateChecker {
       return;
     }
     if (load.getFirstCall().lacksPreconditions()) {
-      if (outcome != Outcome.PRECONDITION_REQUIRED && !isExplainedCorruption(attempt)) {
+      if (outcome != Outcome.PRECONDITION_REQUIRED && !faults.explainsCorruption(attempt)) {
         report.addViolation(Promise.P12, "a load without preconditions got no 428", load);
       }
       return;
@@ -291,7 +291,7 @@ final class UpdateChecker {
           case VERSION_EXPIRED ->
               update.copiesVersion()
                   && holdsDuringCall(attempt, current -> current > update.targetVersion());
-          default -> isExplainedCorruption(attempt);
+          default -> faults.explainsCorruption(attempt);
         };
     if (!hasCause) {
       report.addViolation(
@@ -307,15 +307,6 @@ final class UpdateChecker {
     }
   }
 
-  private boolean isExplainedCorruption(Exchange exchange) {
-    return exchange.getOutcome() == Outcome.CORRUPT_DATA
-        && faults.overlapsInjection(
-            Event.Effect.CORRUPTION,
-            Trace.ANY_READER,
-            exchange.startMicros(),
-            exchange.endMicros());
-  }
-
   /** {@link #checkCommit} finds a cancelled load that committed. */
   private void checkCancellation(LoadRecord load, Exchange cancellation) {
     Outcome outcome = cancellation.getOutcome();
@@ -326,7 +317,7 @@ final class UpdateChecker {
           case SUCCESS -> isAcknowledgedInEffect(load, cancellation);
           case CONFLICT ->
               holdsDuringCall(cancellation, current -> history.isUndone(load.getUpdate(), current));
-          default -> !cancellation.isDefinite() || isExplainedCorruption(cancellation);
+          default -> !cancellation.isDefinite() || faults.explainsCorruption(cancellation);
         };
     if (!hasCause) {
       report.addViolation(

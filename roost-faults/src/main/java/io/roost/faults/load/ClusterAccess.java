@@ -33,7 +33,7 @@ public final class ClusterAccess {
     return factory.createSocket(InetAddress.ofLiteral(service.getHost()), service.getPort());
   }
 
-  static RoostClientBuilder configureClient(List<ManagedProcess> readers) {
+  public static RoostClientBuilder configureClient(List<ManagedProcess> readers) {
     RoostClientBuilder builder =
         RoostClient.builder(readers.stream().map(ManagedProcess::getAddress).toList())
             .setThreadCount(1)

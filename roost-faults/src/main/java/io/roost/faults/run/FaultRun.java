@@ -13,6 +13,7 @@ import io.roost.faults.load.TaskGroup;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
+import io.roost.faults.update.EventTimeLoad;
 import io.roost.faults.update.PythonClient;
 import io.roost.faults.update.RetryingBalancer;
 import io.roost.faults.update.UpdateClients;
@@ -186,12 +187,13 @@ public final class FaultRun {
                 balancer.getUri(),
                 testbed.certificateFile,
                 testbed.trace)) {
-      var updates =
-          new UpdateLoad(
-              new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace),
-              updateRandom);
-      try {
+      var clients =
+          new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace);
+      var updates = new UpdateLoad(clients, updateRandom);
+      var events = new EventTimeLoad(clients, settings.seed() + 6);
+      try (events) {
         try (var updateTasks = new TaskGroup()) {
+          events.startLoads(updateTasks);
           updates.startUpdates(updateTasks);
           new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
           network.startCuttingOff(updateTasks);
@@ -200,11 +202,13 @@ public final class FaultRun {
         }
         try (var finalTasks = new TaskGroup()) {
           finalTasks.startTask("last-backup", backups::runLastBackup);
+          finalTasks.startTask("last-events", events::sendDirectedLoads);
           updates.finishUpdates();
         }
       } finally {
         // Without the histories, a crash would make every acknowledgement look lost.
         updates.recordFinalState();
+        events.recordHistory();
       }
     }
   }

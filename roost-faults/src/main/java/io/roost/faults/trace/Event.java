@@ -150,6 +150,15 @@ public sealed interface Event {
   record UpdateVersion(String segment, long version, String loadId, List<String> combinedLoadIds)
       implements Event {}
 
+  /** One request for a load of the segment with event time. */
+  record TimedCall(TimedLoad load, Exchange exchange) implements Event {}
+
+  /** An entry of that segment's history at the end of the run. */
+  record TimedVersion(long version, List<String> loadNames) implements Event {}
+
+  /** A check of all its ids with {@code @latest}. */
+  record LatestCheck(long startMicros, UpdateRead read) implements Event {}
+
   /** A process was stopped for at least this interval. */
   record Pause(String process, long startMicros, long endMicros) implements Event {}
 

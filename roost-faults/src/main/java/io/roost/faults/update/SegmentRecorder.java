@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -115,22 +116,22 @@ final class SegmentRecorder {
 
   /** Records the history, and reads its remaining versions. */
   void recordHistory() throws IOException, InterruptedException {
+    recordHistory(entry ->
+        new Event.UpdateVersion(
+            segment,
+            entry.required("version").longValue(),
+            entry.required("load_id").asString(),
+            entry.required("combined_load_ids").valueStream().map(JsonNode::asString).toList()));
+  }
+
+  void recordHistory(Function<JsonNode, Event> entryParser)
+      throws IOException, InterruptedException {
     String cursor = "";
     do {
       JsonNode body = fetchFromWriters("/history" + (cursor.isEmpty() ? "" : "?cursor=" + cursor));
       for (JsonNode entry : body.required("history")) {
-        long version = entry.required("version").longValue();
-        trace.writeEvent(
-            new Event.UpdateVersion(
-                segment,
-                version,
-                entry.required("load_id").asString(),
-                entry
-                    .required("combined_load_ids")
-                    .valueStream()
-                    .map(JsonNode::asString)
-                    .toList()));
-        readVersions(version);
+        trace.writeEvent(entryParser.apply(entry));
+        readVersions(entry.required("version").longValue());
       }
       cursor = body.hasNonNull("next_cursor") ? body.required("next_cursor").asString() : "";
     } while (!cursor.isEmpty());

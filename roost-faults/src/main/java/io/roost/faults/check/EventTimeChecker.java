@@ -1,0 +1,144 @@
+package io.roost.faults.check;
+
+import io.roost.faults.check.Coverage.Case;
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Exchange;
+import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.TimedLoad;
+import io.roost.faults.trace.TimedLoad.Change;
+import io.roost.faults.trace.Trace;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Checks the segment with event time. The history says which loads a version holds, and only their
+ * times decide its ids.
+ */
+final class EventTimeChecker {
+  private static final Comparator<Change> PRECEDENCE =
+      Comparator.comparingLong(Change::epochSecond).thenComparing(Change::isAddition);
+
+  private final Coverage coverage;
+  private final Report report;
+  private final Map<Long, Set<Long>> idsByVersion = new HashMap<>(Map.of(1L, Set.of()));
+  private final Map<Long, List<String>> loadNamesByVersion = new TreeMap<>();
+
+  EventTimeChecker(Coverage coverage, Report report) {
+    this.coverage = coverage;
+    this.report = report;
+  }
+
+  void checkSegment(Trace trace, FaultTimeline faults) throws IOException {
+    List<Event.TimedCall> calls = trace.readEvents(Event.TimedCall.class);
+    if (calls.isEmpty()) {
+      return;
+    }
+    trace.readEvents(Event.TimedVersion.class).stream()
+        .filter(version -> version.version() > 1)
+        .forEach(version -> loadNamesByVersion.put(version.version(), version.loadNames()));
+    computeVersions(calls);
+    calls.forEach(call -> checkCall(call, faults));
+    trace.readEvents(Event.UpdateRead.class).stream()
+        .filter(read -> read.segment().equals(TimedLoad.SEGMENT))
+        .filter(
+            read -> read.outcome() != Outcome.VERSION_EXPIRED || !hasVersion(read.version() + 1))
+        .forEach(this::checkRead);
+    List<Event.LatestCheck> checks = trace.readEvents(Event.LatestCheck.class);
+    checks.forEach(check -> checkLatest(check, calls));
+    report.addMeasurement("Event-time versions", idsByVersion.size());
+    report.addMeasurement(
+        "Event-time calls",
+        TraceChecker.countByKey(
+            calls, call -> call.load().kind() + " " + call.exchange().getOutcome()));
+    report.addMeasurement(
+        "Checks with @latest", TraceChecker.countByKey(checks, check -> check.read().outcome()));
+  }
+
+  private boolean hasVersion(long version) {
+    return idsByVersion.containsKey(version);
+  }
+
+  private void computeVersions(List<Event.TimedCall> calls) {
+    Map<String, TimedLoad> loadByName = new HashMap<>();
+    calls.forEach(call -> loadByName.put(call.load().name(), call.load()));
+    Map<Long, Change> winnerById = new HashMap<>();
+    Set<String> committedNames = new HashSet<>();
+    loadNamesByVersion.forEach((version, names) -> {
+      for (String name : names) {
+        TimedLoad load = loadByName.get(name);
+        if (load == null || !hasVersion(version - 1)) {
+          report.addViolation(Promise.P16, "history has a gap or an unknown load", version);
+          return;
+        }
+        boolean isRepeat = !committedNames.add(name);
+        coverage.countCase(Case.TIMED_REPEAT, isRepeat);
+        for (Change change : load.changes()) {
+          Change winner =
+              winnerById.merge(
+                  change.id(),
+                  change,
+                  (old, next) -> PRECEDENCE.compare(old, next) > 0 ? old : next);
+          coverage.countCase(
+              load.kind() == TimedLoad.Kind.EXPORT ? Case.LATE_EXPORT : Case.SUPERSEDED_EVENT,
+              !isRepeat && winner.epochSecond() > change.epochSecond());
+        }
+      }
+      idsByVersion.put(
+          version,
+          winnerById.values().stream()
+              .filter(Change::isAddition)
+              .map(Change::id)
+              .collect(Collectors.toSet()));
+    });
+  }
+
+  private void checkCall(Event.TimedCall call, FaultTimeline faults) {
+    Exchange exchange = call.exchange();
+    if (exchange.getOutcome() == Outcome.SUCCESS) {
+      if (!loadNamesByVersion
+          .getOrDefault(exchange.response().value(), List.of())
+          .contains(call.load().name())) {
+        report.addViolation(Promise.P16, "acknowledged version lacks its load", call);
+      }
+    } else if (exchange.isDefinite() && !faults.explainsCorruption(exchange)) {
+      report.addViolation(Promise.ERROR_CODES, "load with an event time failed", call);
+    }
+  }
+
+  private void checkRead(Event.UpdateRead read) {
+    if (read.outcome() != Outcome.SUCCESS || !read.ids().equals(idsByVersion.get(read.version()))) {
+      report.addViolation(
+          Promise.P16,
+          "ids differ from those that the event times imply",
+          read + ", expected " + idsByVersion.get(read.version()));
+    }
+  }
+
+  private void checkLatest(Event.LatestCheck check, List<Event.TimedCall> calls) {
+    Event.UpdateRead read = check.read();
+    // The other queries check that these have a cause.
+    if (read.outcome().isRefusal() || read.outcome() == Outcome.CORRUPT_DATA) {
+      return;
+    }
+    checkRead(read);
+    coverage.countCase(Case.LATEST_CHECK, true);
+    calls.stream()
+        .map(Event.TimedCall::exchange)
+        .filter(call ->
+            read.outcome() == Outcome.SUCCESS
+                && call.getOutcome() == Outcome.SUCCESS
+                && call.endMicros() <= check.startMicros()
+                && call.response().value() > read.version())
+        .findFirst()
+        .ifPresent(missed ->
+            report.addViolation(
+                Promise.P6, "@latest missed an acknowledged version", List.of(check, missed)));
+  }
+}

@@ -1,0 +1,66 @@
+package io.roost.faults.check;
+
+import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Outcome;
+import io.roost.faults.trace.TimedLoad;
+import io.roost.faults.trace.TimedLoad.Change;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Version 2 adds id 7 at second 20, and is acknowledged at 1,100 ms. */
+class EventTimeCheckerTest extends UpdateTraceFixture {
+  @BeforeEach
+  void addId() {
+    publishChange(2, new Change(7, true, 20));
+  }
+
+  @Test
+  void acceptsAnAdditionThatWinsOverAnEarlierAndASimultaneousRemoval() throws IOException {
+    publishChange(3, new Change(7, false, 19));
+    publishChange(4, new Change(7, false, 20));
+    publishChange(5, new Change(7, false, 21));
+    writer.writeEvent(createRead(4, Set.of(7L)));
+    writer.writeEvent(createRead(5, Set.of()));
+    assertViolation(null);
+  }
+
+  @Test
+  void rejectsTheOrderOfArrival() throws IOException {
+    publishChange(3, new Change(7, false, 19));
+    writer.writeEvent(createRead(3, Set.of()));
+    assertViolation("P16 ids differ");
+  }
+
+  @Test
+  void rejectsAnAcknowledgementOfAnotherVersion() throws IOException {
+    var load = new TimedLoad("lost", TimedLoad.Kind.EVENTS, List.of(new Change(8, true, 1)));
+    writer.writeEvent(new Event.TimedCall(load, createExchange(WRITER, 0, Outcome.SUCCESS, 2)));
+    assertViolation("P16 acknowledged version lacks its load");
+  }
+
+  @Test
+  void acceptsAnOlderVersionForACheckThatStartedBeforeTheAcknowledgement() throws IOException {
+    writer.writeEvent(new Event.LatestCheck(1_099_000, createRead(1, Set.of())));
+    assertViolation(null);
+  }
+
+  @Test
+  void rejectsAnOlderVersionForACheckThatStartedAfterTheAcknowledgement() throws IOException {
+    writer.writeEvent(new Event.LatestCheck(1_100_000, createRead(1, Set.of())));
+    assertViolation("P6 @latest missed");
+  }
+
+  private void publishChange(long version, Change change) {
+    var load = new TimedLoad("load-" + version, TimedLoad.Kind.EVENTS, List.of(change));
+    writer.writeEvent(
+        new Event.TimedCall(load, createExchange(WRITER, 500 * version, Outcome.SUCCESS, version)));
+    writer.writeEvent(new Event.TimedVersion(version, List.of(load.name())));
+  }
+
+  private static Event.UpdateRead createRead(long version, Set<Long> ids) {
+    return new Event.UpdateRead(TimedLoad.SEGMENT, version, Outcome.SUCCESS, ids);
+  }
+}
