@@ -616,6 +616,10 @@ paths:
           in: query
           description: The previous page's next_cursor.
           schema: {type: string}
+        - name: id
+          in: query
+          description: Lists only the loads that named this id, and the versions that are no updates.
+          schema: {$ref: "#/components/schemas/Id"}
       responses:
         "200": {$ref: "#/components/responses/History"}
         default: {$ref: "#/components/responses/Error"}
@@ -660,6 +664,14 @@ paths:
           in: query
           description: Whether loads are ordered by their as_of, which each of them then needs.
           schema: {type: boolean}
+        - name: update_retention_seconds
+          in: query
+          description: How long the ids of updates are kept. 0 keeps them for ever.
+          schema: {type: integer, minimum: 0, maximum: 315360000}
+        - name: expire_after_seconds
+          in: query
+          description: How long after its last version the segment is deleted. 0 means never.
+          schema: {type: integer, minimum: 0, maximum: 315360000}
       responses:
         "200": {$ref: "#/components/responses/Policy"}
         default: {$ref: "#/components/responses/Error"}
@@ -818,7 +830,15 @@ components:
             additionalProperties: false
             required: [history, next_cursor]
             properties:
-              history: {type: array, items: {$ref: "#/components/schemas/HistoryEntry"}}
+              first_version:
+                $ref: "#/components/schemas/Version"
+                description: With id, the version from which the ids of updates are kept.
+              history:
+                type: array
+                items:
+                  oneOf:
+                    - {$ref: "#/components/schemas/HistoryEntry"}
+                    - {$ref: "#/components/schemas/IdHistoryEntry"}
               next_cursor: {type: [string, "null"]}
     Error:
       description: A refusal or failure. docs/http-api.md maps codes to statuses.
@@ -900,16 +920,31 @@ components:
         notes: {type: object, additionalProperties: {type: string}}
         combined_load_ids: {type: array, items: {type: string}}
         token_names: {type: array, items: {type: string}}
+    IdHistoryEntry:
+      type: object
+      additionalProperties: false
+      required: [version, published_at, action, as_of, superseded, load_id, source, token_name]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        published_at: {type: string, format: date-time}
+        action: {enum: [add, remove, replace, rollback, delete, unknown]}
+        as_of: {type: [string, "null"], format: date-time}
+        superseded: {type: boolean}
+        load_id: {type: string}
+        source: {type: string}
+        token_name: {type: [string, "null"]}
     Policy:
       type: object
       additionalProperties: false
-      required: [segment, max_removed_share, retention_seconds, revision, event_time]
+      required: [segment, max_removed_share, retention_seconds, revision, event_time, update_retention_seconds, expire_after_seconds]
       properties:
         segment: {type: string}
         max_removed_share: {type: number}
         retention_seconds: {type: integer}
         revision: {type: integer, format: int64, minimum: 0}
         event_time: {type: boolean}
+        update_retention_seconds: {type: integer}
+        expire_after_seconds: {type: integer}
     Part:
       type: object
       additionalProperties: false

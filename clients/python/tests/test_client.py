@@ -65,6 +65,13 @@ def test_events_and_exports_are_ordered_by_their_times(client: roost.Client) -> 
     client.publish_ids("timed", [2, 3], roost.LoadOptions(as_of=earlier))
     client.remove_ids("timed", [1], roost.LoadOptions(as_of=earlier))
     assert client.contains_each("timed", [1, 2, 3]).value == [True, False, True]
+    history = client.get_id_history("timed", 1, limit=2)
+    assert [(entry.action, entry.superseded) for entry in history.entries] == [
+        ("remove", True),
+        ("replace", False),
+    ]
+    assert (history.first_version, history.next_version) == (1, 2)
+    assert client.get_id_history("timed", 1, max_version=1).entries[0].as_of is None
     with pytest.raises(roost.RoostError, match="with an offset"):
         client.publish_events("timed", [roost.Event(1, "remove", now.replace(tzinfo=None))])
 
@@ -101,7 +108,11 @@ def test_administers_a_segment(client: roost.Client, tmp_path: Path) -> None:
     path.write_bytes(gzip.compress(b"name,user\nx,1\ny,2\n"))
     client.publish_file("b", path, roost.LoadOptions(expect_rows=2), format="csv", column="user")
     client.add_ids("b", [3])
-    assert client.update_policy("b", max_removed_share=0) == client.get_policy("b")
+    assert client.get_policy("b").update_retention_seconds == 90 * 86400
+    policy = client.update_policy(
+        "b", max_removed_share=0, update_retention_seconds=3600, expire_after_seconds=7200
+    )
+    assert policy == client.get_policy("b") == roost.Policy(0, 0, 1, False, 3600, 7200)
 
     with pytest.raises(roost.ConflictError):
         client.add_ids("b", [4], roost.LoadOptions(base=1))

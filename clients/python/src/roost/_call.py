@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import MISSING, dataclass, field, fields, is_dataclass, replace
+from types import UnionType
 from typing import Any, Generic, Literal, TypeVar, cast, get_args, get_origin
 
 from ._versions import SavedVersions
@@ -48,6 +49,8 @@ def parse_value(expected: type[T], value: Any) -> T:
             if item.default is item.default_factory is MISSING or item.name in value
         }
         return expected(**{name: parse_value(types[name], value[name]) for name in types})
+    if container is UnionType and type(value) in arguments:
+        return cast(T, value)
     if type(value) not in (container, expected):
         raise TypeError(f"expected {expected}, got {type(value).__name__}")
     if container:

@@ -94,6 +94,7 @@ class Client(BaseClient[_Connections]):
     delete_segment = _bind_load(_segments.delete_segment)
     cancel_load = _bind_call(_segments.cancel_load)
     get_history = _bind_call(_segments.get_history)
+    get_id_history = _bind_call(_segments.get_id_history)
     get_policy = _bind_call(_segments.get_policy)
     update_policy = _bind_policy_change(_segments.update_policy)
 

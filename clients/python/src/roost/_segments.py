@@ -13,7 +13,7 @@ from ._load import Load, create_cancel_call, map_published
 from ._policy import PolicyChange
 from ._versions import check_segment_name, map_version
 from .options import Event, LoadOptions
-from .results import EventResult, HistoryEntry, Policy, SegmentVersion
+from .results import EventResult, HistoryEntry, IdHistory, IdHistoryEntry, Policy, SegmentVersion
 
 _DEFAULT = LoadOptions()
 
@@ -117,6 +117,23 @@ def get_history(
     )
 
 
+def get_id_history(
+    segment: str, id: int, *, limit: int = 100, max_version: int | None = None
+) -> Call[IdHistory]:
+    """Return the loads that named `id` or replaced all ids, from the latest `limit` such versions."""
+    return Call(
+        "writer",
+        "GET",
+        _format_path(segment, "/history"),
+        lambda body: IdHistory(
+            [parse_value(IdHistoryEntry, entry) for entry in body["history"]],
+            parse_value(int, body["first_version"]),
+            None if body["next_cursor"] is None else int(body["next_cursor"]),
+        ),
+        {"id": check_id(id), "limit": limit, "cursor": max_version},
+    )
+
+
 def get_policy(segment: str) -> Call[Policy]:
     """Return the segment's policy."""
     return Call("writer", "GET", _format_path(segment, "/policy"), partial(parse_value, Policy))
@@ -128,6 +145,8 @@ def update_policy(
     max_removed_share: float | None = None,
     retention_seconds: int | None = None,
     event_time: bool | None = None,
+    update_retention_seconds: int | None = None,
+    expire_after_seconds: int | None = None,
     revision: int | None = None,
 ) -> PolicyChange:
     """Change the given parts of the policy at `revision`, by default the current one."""
@@ -135,6 +154,8 @@ def update_policy(
         "max_removed_share": max_removed_share,
         "retention_seconds": retention_seconds,
         "event_time": event_time,
+        "update_retention_seconds": update_retention_seconds,
+        "expire_after_seconds": expire_after_seconds,
     }
     return PolicyChange(get_policy(segment), values, revision)
 

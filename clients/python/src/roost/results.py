@@ -93,6 +93,33 @@ class HistoryEntry:
 
 
 @dataclass(frozen=True)
+class IdHistoryEntry:
+    """What one load did to an id. Times are in ISO 8601."""
+
+    version: int
+    published_at: str
+    action: str
+    """`add`, `remove`, `replace`, `rollback`, `delete`, or `unknown` if its ids are not recorded."""
+    as_of: str | None
+    superseded: bool
+    """Whether an event with a greater time had already overruled it."""
+    load_id: str
+    source: str
+    token_name: str | None
+
+
+@dataclass(frozen=True)
+class IdHistory:
+    """A page of an id's history, newest first."""
+
+    entries: list[IdHistoryEntry]
+    first_version: int
+    """Where the record starts. The ids of earlier updates have expired."""
+    next_version: int | None
+    """The `max_version` of the next page, or None after the last."""
+
+
+@dataclass(frozen=True)
 class Policy:
     """The safeguards that are stored with a segment."""
 
@@ -101,3 +128,7 @@ class Policy:
     revision: int = field(default=0, compare=False)
     """Rises with every change."""
     event_time: bool = False
+    update_retention_seconds: int = 0
+    """0 keeps the ids of updates for ever."""
+    expire_after_seconds: int = 0
+    """0 never deletes the segment."""

@@ -66,6 +66,23 @@ class AdminCommandTest {
   }
 
   @Test
+  void historyOfAnIdSaysWhereItsRecordStarts() {
+    assertThat(runCommand(0, "history vip --id 4294967295"))
+        .contains("version\tpublished_at\taction", "\treplace\t", "starts at version 1");
+    assertThat(runCommand(0, "history vip --id 7 --json --limit 1"))
+        .startsWith("{\"first_version\":1,\"history\":[{\"version\":2,");
+    assertThat(runCommand(2, "history vip --id 4294967296")).contains("--id");
+  }
+
+  @Test
+  void policySetsTheLifetimes() {
+    assertThat(runCommand(0, "policy vip")).contains("\t7776000\t0");
+    assertThat(runCommand(0, "policy vip --update-retention 0s --expire-after 7d"))
+        .contains("\t0\t604800");
+    assertThat(runCommand(2, "policy vip --expire-after 3651d")).contains("3650 days");
+  }
+
+  @Test
   void policyRefusesARemovalUnlessOverridden() {
     runCommand(0, "policy vip --max-removed-share 0");
     assertThat(runCommand(0, "policy vip --retention 7d")).contains("vip\t0.0\t604800");

@@ -7,15 +7,19 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * The clock, randomness and threads of a publisher or collector. The simulation replaces all three.
@@ -104,6 +108,16 @@ public record StorageEnvironment(
     CompletableFuture<?>[] workers = new CompletableFuture<?>[Math.min(parallelism, items.size())];
     Arrays.setAll(workers, _ -> CompletableFuture.runAsync(worker, executor));
     joinFuture(CompletableFuture.allOf(workers));
+  }
+
+  /** As {@link #forEachInParallel}, and returns the results in the order of {@code items}. */
+  public <T, R> List<R> mapInParallel(List<T> items, int parallelism, Function<T, R> function) {
+    Map<Integer, R> results = new ConcurrentSkipListMap<>();
+    forEachInParallel(
+        IntStream.range(0, items.size()).boxed().toList(),
+        parallelism,
+        index -> results.put(index, function.apply(items.get(index))));
+    return List.copyOf(results.values());
   }
 
   /** Runs all {@code tasks} at once, and waits for them. */

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,6 +76,11 @@ public abstract class AdminCommand implements Callable<Integer> {
             .collect(Collectors.joining("\t")));
   }
 
+  /** Prints a row whose columns are the keys of {@code fields}. */
+  protected final void printFields(Map<String, ? extends @Nullable Object> fields) {
+    printRow(List.copyOf(fields.keySet()), fields.values().toArray());
+  }
+
   /** Prints the result of a publish. */
   protected final void printVersion(VersionRecord record) {
     printRow(
@@ -91,7 +97,7 @@ public abstract class AdminCommand implements Callable<Integer> {
   }
 
   /** Stored text may contain tabs, line breaks and terminal escape sequences. */
-  private static String formatText(Object value) {
-    return value.toString().replaceAll("\\p{Cc}", " ");
+  private static String formatText(@Nullable Object value) {
+    return Objects.toString(value, "").replaceAll("\\p{Cc}", " ");
   }
 }

@@ -1,10 +1,11 @@
 package io.roost.cli.admin;
 
+import io.roost.protocol.Ids;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.store.ObjectStore;
-import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -20,14 +21,41 @@ final class HistoryCommand extends AdminCommand {
       description = "Show at most N versions. Default: all.")
   int limit = Integer.MAX_VALUE;
 
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description =
+          "Show only the updates that named this id, and the versions that are no updates.")
+  @Nullable String id;
+
   @Override
   protected int executeCommand(ObjectStore store) {
     checkNoRunningRestore(store);
+    if (id != null) {
+      printIdHistory(
+          IdHistory.readPage(
+              store,
+              StorageEnvironment.SYSTEM,
+              segment,
+              Ids.parseId("--id", id),
+              limit,
+              Long.MAX_VALUE));
+      return 0;
+    }
     for (StoreInspector.HistoryEntry entry :
         new StoreInspector(store, StorageEnvironment.SYSTEM).readHistory(segment, limit)) {
-      Map<String, Object> fields = entry.getFields();
-      printRow(List.copyOf(fields.keySet()), fields.values().toArray());
+      printFields(entry.getFields());
     }
     return 0;
+  }
+
+  /** JSON output is one object, as over HTTP, so that it has the first version. */
+  private void printIdHistory(IdHistory history) {
+    if (isJson) {
+      printFields(history.getFields());
+    } else {
+      history.entries().forEach(entry -> printFields(entry.getFields()));
+      printMessage("The record starts at version " + history.firstVersion());
+    }
   }
 }

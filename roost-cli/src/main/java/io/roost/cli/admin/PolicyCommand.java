@@ -5,8 +5,6 @@ import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +38,22 @@ final class PolicyCommand extends AdminCommand {
   @Nullable Boolean usesEventTime;
 
   @Option(
+      names = "--update-retention",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Keep the ids that updates named this long. 0s keeps them for ever. A new segment has 90d.")
+  @Nullable Duration updateRetention;
+
+  @Option(
+      names = "--expire-after",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Delete the segment this long after its last version, unless --max-removed-share is below 1. 0s means never.")
+  @Nullable Duration expireAfter;
+
+  @Option(
       names = "--revision",
       paramLabel = "N",
       description = "The policy revision to replace. Default: the current one.")
@@ -53,15 +67,18 @@ final class PolicyCommand extends AdminCommand {
       if (maxRemovedShare != null
           || retention != null
           || usesEventTime != null
+          || updateRetention != null
+          || expireAfter != null
           || revision != null) {
         result =
             publisher.updatePolicy(
                 segment,
                 Objects.requireNonNullElse(revision, result.revision()),
-                policy -> policy.withChanges(maxRemovedShare, retention, usesEventTime));
+                policy ->
+                    policy.withChanges(
+                        maxRemovedShare, retention, usesEventTime, updateRetention, expireAfter));
       }
-      Map<String, Object> fields = result.getFields(segment);
-      printRow(List.copyOf(fields.keySet()), fields.values().toArray());
+      printFields(result.getFields(segment));
     }
     return 0;
   }

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -96,10 +97,7 @@ final class ObjectRecomputer {
         || (latest.mayHaveUnrecordedSuccessor() && announced.version() != data.version())) {
       return false;
     }
-    IdSet ids =
-        MetadataReader.ignoreCorruption(() -> computeIds(latest, listing))
-            .flatMap(Function.identity())
-            .orElse(null);
+    IdSet ids = ignoreUnavailable(() -> computeIds(latest, listing)).orElse(null);
     if (ids == null || !ObjectUploader.computeDescriptor(ids).equals(data.object())) {
       return false;
     }
@@ -213,8 +211,14 @@ final class ObjectRecomputer {
   }
 
   private Optional<SegmentObject> loadObject(SegmentVersion data) {
+    return ignoreUnavailable(
+        () -> Optional.of(new ObjectLoader(store, environment).loadObject(data)));
+  }
+
+  /** Returns empty if {@code read} needs data that is corrupt or has been collected. */
+  private static <T> Optional<T> ignoreUnavailable(Supplier<Optional<T>> read) {
     try {
-      return Optional.of(new ObjectLoader(store, environment).loadObject(data));
+      return read.get();
     } catch (RoostException failure) {
       return switch (failure.getCode()) {
         case CORRUPT_DATA, VERSION_EXPIRED -> Optional.empty();

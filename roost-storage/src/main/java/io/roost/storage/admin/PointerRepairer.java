@@ -304,7 +304,7 @@ public final class PointerRepairer {
           decoded.orElse(
               copy.isPresent() ? Pointer.createInitial(segment) : Pointer.createLost(segment));
       PointerSettings settings =
-          copy.filter(stored -> !stored.precedesPointer(damaged))
+          copy.filter(stored -> decoded.isEmpty() || !stored.precedesPointer(damaged))
               .orElseGet(() -> PointerSettings.of(damaged));
       SegmentListing listing = SegmentListing.listSegment(metadata, segment);
       // Only the versions before a short history have load keys.

@@ -14,8 +14,9 @@ final class HistoryKeys {
   /** The version numbers of a pointer name these keys. */
   private static final Set<String> VERSION_DIRECTORIES = Set.of("versions", "updates");
 
-  /** A restore computes these keys from the records. */
-  private static final Set<String> DERIVED_DIRECTORIES = Set.of("loads", "additions", "combined");
+  /** A restore or a collection computes these keys from the records. */
+  private static final Set<String> DERIVED_DIRECTORIES =
+      Set.of("loads", "additions", "combined", "ids");
 
   /** The keys in all other directories, and whether the segment has any update ids. */
   record Listing(List<ObjectSummary> auxiliaryObjects, boolean hasUpdateIds) {}

@@ -5,8 +5,7 @@ import io.roost.storage.store.ObjectSummary;
 /**
  * One write of a collection.
  *
- * @param key the object that is written or deleted; for evidence, an announcement or a wait, the
- *     pointer
+ * @param key the object that is written or deleted; for an action on a whole segment, the pointer
  * @param freedBytes the length of a deleted object
  */
 public record CollectorAction(Kind kind, String key, long freedBytes) {
@@ -26,6 +25,9 @@ public record CollectorAction(Kind kind, String key, long freedBytes) {
     DELETE_EXPIRED_VERSION,
     DELETE_LOSING_UPLOAD,
     DELETE_FENCED_UPLOAD,
+    /** One action for all the objects that a segment's update retention ends. */
+    DELETE_UPDATE_IDS,
+    EXPIRE_SEGMENT,
     DELETE_CHANGE_SET,
     DELETE_SNAPSHOT,
     DELETE_HINT,

@@ -92,6 +92,9 @@ public final class GarbageCollector {
   private final ObjectVerifier objectVerifier;
   private final EvidenceWriter evidence;
   private final LoadKeyWriter loadKeyWriter;
+  private final IdIndexWriter idIndexWriter;
+  private final UpdateExpirer updateExpirer;
+  private final SegmentExpirer segmentExpirer;
   private final MonotonicClock monotonicClock;
 
   private record LeaseListing(long startNanos, Duration retention) {}
@@ -128,6 +131,9 @@ public final class GarbageCollector {
     this.objectVerifier = new ObjectVerifier(store, environment.withExtendedCorruptionCheck());
     this.evidence = new EvidenceWriter(this.store, environment);
     this.loadKeyWriter = new LoadKeyWriter(store, environment);
+    this.idIndexWriter = new IdIndexWriter(store, environment);
+    this.updateExpirer = new UpdateExpirer(store, environment);
+    this.segmentExpirer = new SegmentExpirer(store, environment);
   }
 
   /**
@@ -208,6 +214,8 @@ public final class GarbageCollector {
         if (!entry.matchesEtag(etags.get(segment))
             || inventory.getSettingsEtag(segment) == null
             || (recorded != null && !recorded.equals(getEvidenceState(entry)))
+            || updateExpirer.isDue(segment, clock)
+            || segmentExpirer.isDue(segment, clock)
             || !SegmentPlanner.isSettled(inventory.getSegment(segment), entry, clock, options)) {
           due.add(entry);
         } else if (recorded == null) {
@@ -225,9 +233,10 @@ public final class GarbageCollector {
         environment.forEachInParallel(
             catalog.getEntries().values(),
             PARALLELISM,
-            entry ->
-                runStep(
-                    "load ids of " + entry.segment(), () -> loadKeyWriter.writeLoadKeys(entry)));
+            entry -> {
+              runStep("load ids of " + entry.segment(), () -> loadKeyWriter.writeLoadKeys(entry));
+              runStep("id index of " + entry.segment(), () -> idIndexWriter.writeBlocks(entry));
+            });
       }
       if (hasRestoredPointer) {
         runStep(
@@ -331,6 +340,22 @@ public final class GarbageCollector {
         } else if (!deleteExpiredVersion(action, stored.pointer())) {
           break;
         }
+      }
+      applyLifetimes(stored.pointer());
+    }
+
+    /** An unknown setting of a later release may restrict these deletions. */
+    private void applyLifetimes(Pointer pointer) {
+      if (!pointer.settings().extensions().isEmpty()) {
+        return;
+      }
+      String key = Pointer.getKey(pointer.segment());
+      long freedBytes = updateExpirer.deleteUpdates(pointer, clock, isDryRun);
+      if (freedBytes > 0) {
+        actions.add(new CollectorAction(Kind.DELETE_UPDATE_IDS, key, freedBytes));
+      }
+      if (segmentExpirer.expireSegment(pointer, clock, isDryRun)) {
+        actions.add(new CollectorAction(Kind.EXPIRE_SEGMENT, key));
       }
     }
 

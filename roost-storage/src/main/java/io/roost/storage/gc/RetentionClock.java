@@ -84,6 +84,18 @@ final class RetentionClock {
                 : MarkState.UNCONFIRMED);
   }
 
+  Deadline createDeadline(Duration duration) {
+    return new Deadline(monotonicClock.getCurrentTime().wallTime(), storeTime, duration);
+  }
+
+  /** Requires both wall clocks, and the log of all collectors' monotonic clocks. */
+  boolean hasPassed(Deadline deadline) {
+    Duration duration = deadline.duration();
+    return !storeTime.isBefore(deadline.storeTime().plus(duration))
+        && !monotonicClock.getCurrentTime().wallTime().isBefore(deadline.wallTime().plus(duration))
+        && monotonicClock.computeLoggedAge(deadline.storeTime()).compareTo(duration) >= 0;
+  }
+
   private static MarkState classifyAge(Duration age, Duration retention) {
     if (age.abs().compareTo(retention) < 0) {
       return MarkState.RUNNING;

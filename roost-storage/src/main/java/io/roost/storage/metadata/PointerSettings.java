@@ -2,6 +2,7 @@ package io.roost.storage.metadata;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,8 +27,6 @@ public record PointerSettings(
     AbortFilter aborts,
     Map<String, Long> extensions) {
   public static final String PREFIX = "settings/";
-
-  private static final String EVENT_TIME_SETTING = "event_time";
 
   public PointerSettings {
     extensions = Collections.unmodifiableMap(new TreeMap<>(extensions));
@@ -63,8 +62,13 @@ public record PointerSettings(
   /** Returns whether {@code pointer} can be this revision or a successor of it. */
   public boolean precedesPointer(Pointer pointer) {
     return revision == pointer.revision()
-        ? matchesPointer(pointer)
+        ? matchesPointer(pointer) || isEarlierInitial()
         : revision < pointer.revision() && epoch <= pointer.epoch();
+  }
+
+  /** Returns whether these are a new segment's settings from before the update retention. */
+  private boolean isEarlierInitial() {
+    return equals(createInitial(segment, new SegmentPolicy(1, Duration.ZERO), AbortFilter.EMPTY));
   }
 
   /** Fails with {@code internal} if there is an extension. */
@@ -111,9 +115,7 @@ public record PointerSettings(
     encoder.writeVarint(revisedPolicy.revision());
     aborts.write(encoder);
     Map<String, Long> namedSettings = new TreeMap<>(extensions);
-    if (policy().usesEventTime()) {
-      namedSettings.put(EVENT_TIME_SETTING, 1L);
-    }
+    namedSettings.putAll(policy().getNamedSettings());
     encoder.writeVarint(namedSettings.size());
     namedSettings.forEach((name, value) -> {
       encoder.writeString(name);
@@ -139,9 +141,7 @@ public record PointerSettings(
     for (int remaining = decoder.readCount(); remaining > 0; remaining--) {
       extensions.put(decoder.readString(), decoder.readVarint());
     }
-    boolean usesEventTime = extensions.remove(EVENT_TIME_SETTING, 1L);
-    var revisedPolicy =
-        new RevisedPolicy(policy.withChanges(null, null, usesEventTime), policyRevision);
+    var revisedPolicy = new RevisedPolicy(policy.takeNamedSettings(extensions), policyRevision);
     return new PointerSettings(segment, revision, epoch, revisedPolicy, gaps, aborts, extensions);
   }
 }

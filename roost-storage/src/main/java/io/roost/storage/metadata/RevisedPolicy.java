@@ -23,6 +23,8 @@ public record RevisedPolicy(SegmentPolicy policy, long revision) {
     fields.put("retention_seconds", policy.retention().toSeconds());
     fields.put("revision", revision);
     fields.put("event_time", policy.usesEventTime());
+    fields.put("update_retention_seconds", policy.updateRetention().toSeconds());
+    fields.put("expire_after_seconds", policy.expireAfter().toSeconds());
     return fields;
   }
 }

@@ -4,13 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.ChunkSink;
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,52 +30,147 @@ import org.jspecify.annotations.Nullable;
  * @param removed the same; they are removed after the others are added
  * @param stamps those of the added and then the removed ids, or none for an update without event
  *     times. Superseded {@link Events} are not listed.
+ * @param loads what each of the {@link CombinedLoads} named, with its superseded events. It is
+ *     empty for a single load, and in the versions of earlier releases.
  */
-public record UpdateIds(Optional<int[]> added, Optional<int[]> removed, Optional<long[]> stamps) {
+public record UpdateIds(
+    Optional<int[]> added, Optional<int[]> removed, Optional<long[]> stamps, List<Load> loads) {
   /** A longer list of added or removed ids is not kept. */
   public static final int MAX_ID_COUNT = 1 << 20;
 
-  public static String getKey(String segment, long version, long nonce) {
-    return VersionRecord.getUpdatePrefix(segment)
-        + version
-        + "-"
-        + HexFormat.of().toHexDigits(nonce);
+  /** Stands in place of the lowest stamp. No event has it. */
+  private static final long NO_STAMPS = 1;
+
+  /** One load of a combined version. */
+  public record Load(String source, UpdateIds ids) {}
+
+  /** Lists the ids of an update. {@code events} are the same ids with their times, or null. */
+  public static UpdateIds of(
+      IdSet added, IdSet removed, @Nullable Events events, List<Load> loads) {
+    Optional<int[]> addedIds = listIfKept(added);
+    Optional<int[]> removedIds = listIfKept(removed);
+    Optional<long[]> stamps =
+        Optional.ofNullable(events)
+            .map(timed ->
+                LongStream.concat(
+                        streamStamps(timed, addedIds.orElseThrow(), true),
+                        streamStamps(timed, removedIds.orElseThrow(), false))
+                    .toArray());
+    return new UpdateIds(addedIds, removedIds, stamps, loads);
   }
 
-  public static byte[] encodeIds(String key, IdSet added, IdSet removed, @Nullable Events events) {
+  private static Optional<int[]> listIfKept(IdSet ids) {
+    return Optional.of(ids)
+        .filter(_ -> ids.getCardinality() <= MAX_ID_COUNT)
+        .map(UpdateIds::listIds);
+  }
+
+  private static LongStream streamStamps(Events events, int[] ids, boolean isAddition) {
+    return Arrays.stream(ids)
+        .mapToLong(events.selectStamps(stamp -> Events.isAddition(stamp) == isAddition)::getStamp);
+  }
+
+  public static String getKey(String segment, long version, long nonce) {
+    return getPrefix(segment, version) + HexFormat.of().toHexDigits(nonce);
+  }
+
+  /** Returns the prefix of the keys of all attempts at {@code version}. */
+  public static String getPrefix(String segment, long version) {
+    return VersionRecord.getUpdatePrefix(segment) + version + "-";
+  }
+
+  /** Returns whether the store has the ids of any update of {@code segment}. */
+  public static boolean hasObjects(ObjectStore store, String segment) {
+    return !store.listPage(VersionRecord.getUpdatePrefix(segment), "").objects().isEmpty();
+  }
+
+  public byte[] encodeIds(String key) {
     var encoder = new RecordEncoder(Format.UPDATE_IDS);
     encoder.writeString(key);
-    writeList(encoder, added);
-    writeList(encoder, removed);
-    if (events != null) {
-      long minStamp = events.streamStamps().min().orElse(0);
-      encoder.writeVarint(minStamp);
-      concatIds(listIds(added), listIds(removed))
-          .forEach(id -> encoder.writeVarint(events.getStamp(id) - minStamp));
+    writeChange(encoder, !loads.isEmpty());
+    Map<String, Integer> sourceIndexes = new HashMap<>();
+    for (Load load : loads) {
+      boolean isNewSource = sourceIndexes.putIfAbsent(load.source, sourceIndexes.size()) == null;
+      encoder.writeVarint(requireNonNull(sourceIndexes.get(load.source)));
+      if (isNewSource) {
+        encoder.writeString(load.source);
+      }
+      load.ids.writeChange(encoder, true);
     }
     return encoder.finish();
   }
 
+  private void writeChange(RecordEncoder encoder, boolean hasSuccessor) {
+    for (Optional<int[]> ids : List.of(added, removed)) {
+      encoder.writeBoolean(ids.isPresent());
+      ids.ifPresent(encoder::writeIds);
+    }
+    if (stamps.isPresent()) {
+      long minStamp = Arrays.stream(stamps.get()).min().orElse(0);
+      encoder.writeVarint(minStamp);
+      Arrays.stream(stamps.get()).forEach(stamp -> encoder.writeVarint(stamp - minStamp));
+    } else if (hasSuccessor) {
+      encoder.writeVarint(NO_STAMPS);
+    }
+  }
+
   /** Returns the events of an update that has event times. */
   public Events getEvents() {
-    return Events.of(
-        concatIds(added.orElseThrow(), removed.orElseThrow()).toArray(), stamps.orElseThrow());
+    return Events.of(streamIds().toArray(), stamps.orElseThrow());
   }
 
-  private static IntStream concatIds(int[] first, int[] second) {
-    return IntStream.concat(Arrays.stream(first), Arrays.stream(second));
+  private IntStream streamIds() {
+    return IntStream.concat(
+        Arrays.stream(added.orElseThrow()), Arrays.stream(removed.orElseThrow()));
   }
 
-  /** Returns the ids of the update that {@code record} describes. */
+  /** Returns every id that a load named, with repetitions. */
+  IntStream streamNamedIds() {
+    return loads.isEmpty()
+        ? streamIds()
+        : loads.stream().flatMapToInt(load -> load.ids.streamIds());
+  }
+
+  /**
+   * Returns the stamp of the addition or removal of {@code id}, which is 0 without event times, or
+   * null if there is no such change.
+   */
+  public @Nullable Long findStamp(int id, boolean isAddition) {
+    int[] ids = (isAddition ? added : removed).orElseThrow();
+    for (int index = 0; index < ids.length; index++) {
+      if (ids[index] == id) {
+        int offset = isAddition ? 0 : added.orElseThrow().length;
+        return stamps.isEmpty() ? 0 : stamps.get()[offset + index];
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the ids of the update that {@code record} describes.
+   *
+   * @throws RoostException {@code version_expired} if they were collected
+   */
   public static UpdateIds readIds(MetadataReader metadata, VersionRecord record) {
     // Release b4ced8b wrote neither links nor ids.
     if (!record.notes().containsKey(HistoryLinks.NOTE)) {
-      return new UpdateIds(Optional.empty(), Optional.empty(), Optional.empty());
+      return new UpdateIds(Optional.empty(), Optional.empty(), Optional.empty(), List.of());
     }
     String key = getKey(record.segment(), record.version(), requireNonNull(record.data()).nonce());
     return metadata
         .readObject(key, object -> decodeIds(key, object.content()))
-        .orElseThrow(() -> RecordDecoder.createCorruptionError(key, "it is missing"));
+        .orElseThrow(() ->
+            record.version() < UpdateMarker.FIRST_KEPT.readVersion(metadata, record.segment())
+                ? createExpiryError(record)
+                : RecordDecoder.createCorruptionError(key, "it is missing"));
+  }
+
+  /** Returns the error of a load that needs the collected ids of {@code record}. */
+  public static RoostException createExpiryError(VersionRecord record) {
+    return new RoostException(
+        ErrorCode.VERSION_EXPIRED,
+        "the load's start version or as_of is older than the kept updates of %s: the ids of version %d have passed the update retention"
+            .formatted(record.segment(), record.version()));
   }
 
   private static UpdateIds decodeIds(String key, byte[] bytes) {
@@ -77,28 +180,34 @@ public record UpdateIds(Optional<int[]> added, Optional<int[]> removed, Optional
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
-          Optional<int[]> added = readList(decoder);
-          Optional<int[]> removed = readList(decoder);
-          if (!decoder.hasRemaining()) {
-            return new UpdateIds(added, removed, Optional.empty());
+          UpdateIds sum = readChange(decoder);
+          List<String> sources = new ArrayList<>();
+          List<Load> loads = new ArrayList<>();
+          while (decoder.hasRemaining()) {
+            int sourceIndex = decoder.readVarint(sources.size());
+            if (sourceIndex == sources.size()) {
+              sources.add(decoder.readString());
+            }
+            loads.add(new Load(sources.get(sourceIndex), readChange(decoder)));
           }
-          long minStamp = decoder.readVarint();
-          long[] stamps = new long[added.orElseThrow().length + removed.orElseThrow().length];
-          Arrays.setAll(stamps, _ -> minStamp + decoder.readVarint());
-          return new UpdateIds(added, removed, Optional.of(stamps));
+          return new UpdateIds(sum.added, sum.removed, sum.stamps, loads);
         });
+  }
+
+  private static UpdateIds readChange(RecordDecoder decoder) {
+    Optional<int[]> added = readList(decoder);
+    Optional<int[]> removed = readList(decoder);
+    long minStamp = decoder.hasRemaining() ? decoder.readVarint() : NO_STAMPS;
+    if (minStamp == NO_STAMPS) {
+      return new UpdateIds(added, removed, Optional.empty(), List.of());
+    }
+    long[] stamps = new long[added.orElseThrow().length + removed.orElseThrow().length];
+    Arrays.setAll(stamps, _ -> minStamp + decoder.readVarint());
+    return new UpdateIds(added, removed, Optional.of(stamps), List.of());
   }
 
   private static Optional<int[]> readList(RecordDecoder decoder) {
     return decoder.readBoolean() ? Optional.of(decoder.readIds(MAX_ID_COUNT)) : Optional.empty();
-  }
-
-  private static void writeList(RecordEncoder encoder, IdSet ids) {
-    boolean isKept = ids.getCardinality() <= MAX_ID_COUNT;
-    encoder.writeBoolean(isKept);
-    if (isKept) {
-      encoder.writeIds(listIds(ids));
-    }
   }
 
   /** Returns {@code ids} in ascending unsigned order. */

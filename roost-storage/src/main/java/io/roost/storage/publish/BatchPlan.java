@@ -75,6 +75,14 @@ final class BatchPlan {
 
   /** Returns one update with the effect of all accepted ones. */
   IdUpdate sumAccepted() {
+    return foldAccepted()
+        .withLoads(
+            accepted.values().stream()
+                .map(load -> new UpdateIds.Load(load.options.source(), load.getChange().listIds()))
+                .toList());
+  }
+
+  private IdUpdate foldAccepted() {
     if (pointer.policy().usesEventTime()) {
       int[] ids = stamps.keySet().stream().mapToInt(id -> id).toArray();
       return IdUpdate.of(Events.of(ids, Arrays.stream(ids).mapToLong(this::getStamp).toArray()));

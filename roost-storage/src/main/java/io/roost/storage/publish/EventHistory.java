@@ -7,6 +7,7 @@ import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.UpdateMarker;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
@@ -95,6 +96,9 @@ final class EventHistory {
     long version = pointer.getVersion();
     int windowLength = Math.max(1, pointer.history().size());
     for (boolean isComplete = false; !isComplete && version > firstVersion; ) {
+      if (windowLength == MAX_WINDOW_LENGTH) {
+        checkUpdatesKept(pointer, firstVersion, stamp);
+      }
       long windowStart = Math.max(firstVersion, version - windowLength);
       List<VersionRecord> updates = new ArrayList<>();
       for (VersionRecord record : readRecords(pointer, windowStart, version).reversed().values()) {
@@ -116,6 +120,21 @@ final class EventHistory {
                       .selectStamps(recorded -> recorded > stamp)));
       version = pointer.gaps().roundDown(windowStart);
       windowLength = Math.min(4 * windowLength, MAX_WINDOW_LENGTH);
+    }
+  }
+
+  /** Fails now if a long search would end at collected ids. */
+  private void checkUpdatesKept(Pointer pointer, long searchedVersion, long stamp) {
+    long version =
+        pointer
+            .gaps()
+            .getPredecessor(
+                UpdateMarker.FIRST_KEPT.readVersion(publisher.metadata, pointer.segment()));
+    if (version > searchedVersion && version <= pointer.getVersion()) {
+      VersionRecord record = publisher.metadata.readRecordOrLost(pointer, version);
+      if (requireState(record, stamp).maxStamp() > stamp) {
+        throw UpdateIds.createExpiryError(record);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param summary the cardinality and root checksum of both, which identify a repeat on any base
  * @param events the same ids with their times, or null for an update without
+ * @param loads those of which this is the sum, for the history
  */
 public record IdUpdate(
-    SegmentObject added, SegmentObject removed, String summary, @Nullable Events events) {
+    SegmentObject added,
+    SegmentObject removed,
+    String summary,
+    @Nullable Events events,
+    List<UpdateIds.Load> loads) {
   private static final SegmentObject NO_IDS = SegmentObject.encode(IdSet.of());
 
   /** Copies the ids. Null means that the load has no such input. */
@@ -34,7 +40,7 @@ public record IdUpdate(
     StringJoiner summary = new StringJoiner(" ");
     SegmentObject addedObject = summarizeIds(added, "+", summary);
     SegmentObject removedObject = summarizeIds(removed, "-", summary);
-    return new IdUpdate(addedObject, removedObject, summary.toString(), null);
+    return new IdUpdate(addedObject, removedObject, summary.toString(), null, List.of());
   }
 
   /** Returns the events at {@code time}. An id that is in both sets is added. */
@@ -67,13 +73,21 @@ public record IdUpdate(
     if (removed.getCardinality() > 0) {
       summary.add("-" + removed.getCardinality() + checksum);
     }
-    return new IdUpdate(added, removed, summary.toString(), events);
+    return new IdUpdate(added, removed, summary.toString(), events, List.of());
   }
 
   private static SegmentObject selectIds(Events events, boolean isAddition) {
     int[] ids =
         events.selectStamps(stamp -> Events.isAddition(stamp) == isAddition).streamIds().toArray();
     return ids.length == 0 ? NO_IDS : encodeIds(IdSet.of(ids));
+  }
+
+  IdUpdate withLoads(List<UpdateIds.Load> value) {
+    return new IdUpdate(added, removed, summary, events, value);
+  }
+
+  UpdateIds listIds() {
+    return UpdateIds.of(added, removed, events, loads);
   }
 
   /** Returns the stamp of the latest event, or null for an update without event times. */

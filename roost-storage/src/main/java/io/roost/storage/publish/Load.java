@@ -15,6 +15,7 @@ import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
@@ -456,6 +457,18 @@ public final class Load {
         collectNotes(false),
         () -> runGuard(() -> "deletion", this::checkDeletion),
         VersionRecord::isDeleted);
+  }
+
+  /** As above, but fails with {@code conflict} unless the policy is still {@code judged}. */
+  public VersionRecord publishExpiry(RevisedPolicy judged) {
+    Runnable guard =
+        () -> {
+          if (!getPointer().settings().revisedPolicy().equals(judged)) {
+            throw rules.createConflict(startVersion, "had a policy change");
+          }
+          checkDeletion();
+        };
+    return transaction.publishVersion(null, collectNotes(false), guard, VersionRecord::isDeleted);
   }
 
   private void checkDeletion() {

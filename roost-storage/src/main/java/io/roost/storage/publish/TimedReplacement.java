@@ -62,6 +62,12 @@ public final class TimedReplacement {
     return Objects.equals(record.notes().get(TIME_NOTE), time == null ? null : formatTime(time));
   }
 
+  /** Returns the event time of the replacement of {@code record}, or null if it has none. */
+  public static @Nullable Instant findTime(VersionRecord record) {
+    String time = record.notes().get(TIME_NOTE);
+    return time == null || EventTimeState.parseNote(record).isEmpty() ? null : Instant.parse(time);
+  }
+
   private static String formatTime(Instant time) {
     return time.truncatedTo(ChronoUnit.MICROS).toString();
   }

@@ -63,7 +63,7 @@ final class VersionUploader {
 
   private void uploadIds(ObjectKey object, IdUpdate update) {
     String key = UpdateIds.getKey(object.segment(), object.version(), object.nonce());
-    byte[] content = UpdateIds.encodeIds(key, update.added(), update.removed(), update.events());
+    byte[] content = update.listIds().encodeIds(key);
     retrier.run(() -> store.put(key, content, WriteCondition.NONE));
   }
 

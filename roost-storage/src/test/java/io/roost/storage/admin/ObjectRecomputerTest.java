@@ -147,7 +147,9 @@ class ObjectRecomputerTest extends DamageFixture {
     String key = listKeys("history/vip/updates/").getFirst();
     store.put(
         key,
-        hasOtherIds ? UpdateIds.encodeIds(key, IdSet.of(8), IdSet.of(), null) : new byte[20],
+        hasOtherIds
+            ? UpdateIds.of(IdSet.of(8), IdSet.of(), null, List.of()).encodeIds(key)
+            : new byte[20],
         WriteCondition.NONE);
     List<ObjectSummary> before = store.list("");
 

@@ -7,10 +7,12 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.RestoreGuard;
+import io.roost.storage.admin.IdHistory;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
@@ -60,6 +62,34 @@ class BackupTest extends BackupFixture {
             Operation.LIST,
             Operation.GET_STORE_TIME);
     assertThat(readPointers(restoreAndVerify(location))).isEqualTo(readPointers(store));
+  }
+
+  @Test
+  void aRestoreKeepsTheStartOfTheIdHistoryAndItsCollectorDeletesExpiredIdsAgain() {
+    publisher.updatePolicy("opted-out", _ -> SegmentPolicy.DEFAULT);
+    collector.collectGarbage();
+    createBackup();
+    time.sleep(Duration.ofDays(91));
+    addIds(publisher, "opted-out", 21);
+    collector.collectGarbage();
+    createBackup();
+    ObjectStore restored = restoreAndVerify(location);
+    addIds(new Publisher(restored, environment), "opted-out", 22);
+    // The ten restored updates, and two attempts of the new one.
+    assertThat(restored.list("history/opted-out/updates/")).hasSize(12);
+
+    assertThat(createCollector(restored).collectGarbage().problems()).isEmpty();
+
+    assertThat(restored.list("history/opted-out/updates/")).hasSize(3);
+    var history = IdHistory.readPage(restored, environment, "opted-out", 21, 10, Long.MAX_VALUE);
+    assertThat(history.firstVersion()).isEqualTo(11);
+    assertThat(history.entries())
+        .extracting(entry -> entry.version() + " " + entry.action())
+        .containsExactly("12 UNKNOWN", "11 ADD");
+
+    time.sleep(Duration.ofDays(91));
+    assertThat(createCollector(restored).collectGarbage().problems()).isEmpty();
+    assertThat(restored.list("history/opted-out/updates/")).isEmpty();
   }
 
   @Test

@@ -135,7 +135,7 @@ class EventTimeTest extends StorageFixture {
         ErrorCode.GUARD_REFUSED,
         () -> publishExport(publisher, EXPORT_OPTIONS.withAllowEmpty(false), 20));
 
-    publisher.updatePolicy("list", policy -> policy.withChanges(0.0, null, null));
+    publisher.updatePolicy("list", policy -> policy.withChanges(0.0, null, null, null, null));
     assertFails(ErrorCode.GUARD_REFUSED, () -> publishEvent(publisher, new Event(2, false, 20)));
     assertThat(publishEvent(publisher, new Event(2, false, 5)).size()).isZero();
     assertContent("list", 1, 2);
@@ -260,7 +260,7 @@ class EventTimeTest extends StorageFixture {
   }
 
   private void enableEventTime(String segment) {
-    publisher.updatePolicy(segment, policy -> policy.withChanges(null, null, true));
+    publisher.updatePolicy(segment, policy -> policy.withChanges(null, null, true, null, null));
   }
 
   private PendingUpdate beginEvents(Publisher target, String segment, List<Event> events) {

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Ids;
 import io.roost.protocol.Principal;
 import io.roost.protocol.Right;
 import io.roost.protocol.SegmentNames;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
@@ -105,7 +107,7 @@ final class SegmentEndpoints {
                 this::readVersion,
                 List.of("age_ms", "min_version", "max_version", "load_id", "mode")),
             "GET /v1/segments/{name}/history",
-            new Route(Route.Kind.OTHER, READ, this::readHistory, List.of("limit", "cursor")),
+            new Route(Route.Kind.OTHER, READ, this::readHistory, List.of("limit", "cursor", "id")),
             "GET /v1/segments/{name}/policy",
             new Route(Route.Kind.OTHER, ANY_RIGHT, this::readPolicy, List.of()),
             "PATCH /v1/segments/{name}/policy",
@@ -113,7 +115,13 @@ final class SegmentEndpoints {
                 Route.Kind.OTHER,
                 ADMIN,
                 this::updatePolicy,
-                List.of("revision", "max_removed_share", "retention_seconds", "event_time")));
+                List.of(
+                    "revision",
+                    "max_removed_share",
+                    "retention_seconds",
+                    "event_time",
+                    "update_retention_seconds",
+                    "expire_after_seconds")));
   }
 
   /** Returns null if no route matches. */
@@ -194,14 +202,21 @@ final class SegmentEndpoints {
   }
 
   private Map<String, ?> readHistory(SegmentRequest request) {
+    String segment = request.segment();
+    int limit = (int) request.parameters().getLong("limit", 1, MAX_HISTORY_LIMIT, 100);
+    long maxVersion = request.parameters().getLong("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    String idText = request.parameters().getOptional("id");
+    if (idText != null) {
+      int id = Ids.parseId("id", idText);
+      return historyBudget
+          .runRead(_ ->
+              IdHistory.readPage(store, StorageEnvironment.SYSTEM, segment, id, limit, maxVersion))
+          .getFields();
+    }
     List<StoreInspector.HistoryEntry> entries =
         historyBudget.runRead(onRecord ->
             new StoreInspector(store, StorageEnvironment.SYSTEM)
-                .readHistory(
-                    request.segment(),
-                    (int) request.parameters().getLong("limit", 1, MAX_HISTORY_LIMIT, 100),
-                    request.parameters().getLong("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE),
-                    onRecord));
+                .readHistory(segment, limit, maxVersion, onRecord));
     long nextVersion = entries.getLast().record().version() - 1;
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("history", entries.stream().map(StoreInspector.HistoryEntry::getFields).toList());
@@ -215,10 +230,11 @@ final class SegmentEndpoints {
 
   private Map<String, ?> updatePolicy(SegmentRequest request) {
     request.checkEmptyBody(
-        "revision, max_removed_share, retention_seconds and event_time must be query parameters, not in the body");
+        "revision and the values of the policy must be query parameters, not in the body");
     Double share = parseShare(request.parameters().getOptional("max_removed_share"));
-    Long seconds = request.getCount("retention_seconds");
-    Duration retention = seconds == null ? null : Duration.ofSeconds(seconds);
+    Duration retention = getSeconds(request, "retention_seconds");
+    Duration updateRetention = getSeconds(request, "update_retention_seconds");
+    Duration expireAfter = getSeconds(request, "expire_after_seconds");
     Boolean usesEventTime =
         request.parameters().getOptional("event_time") == null
             ? null
@@ -229,9 +245,15 @@ final class SegmentEndpoints {
             Preconditions.getPolicyRevision(request),
             policy -> {
               request.caller().checkConnection();
-              return policy.withChanges(share, retention, usesEventTime);
+              return policy.withChanges(
+                  share, retention, usesEventTime, updateRetention, expireAfter);
             })
         .getFields(request.segment());
+  }
+
+  private static @Nullable Duration getSeconds(SegmentRequest request, String name) {
+    Long seconds = request.getCount(name);
+    return seconds == null ? null : Duration.ofSeconds(seconds);
   }
 
   private static @Nullable Double parseShare(@Nullable String text) {

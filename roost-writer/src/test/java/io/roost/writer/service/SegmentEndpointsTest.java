@@ -107,6 +107,8 @@ class SegmentEndpointsTest {
         .containsExactly("2:4", "3:5", "3:5", "4:5", "5:5");
     JsonNode page = sendRequest("GET a/history?limit=1&cursor=3", "");
     assertThat(page.at("/history/0/combined_load_ids")).hasToString("[\"x\",\"y\"]");
+    assertThat(sendRequest("GET a/history?id=20", "").findValuesAsString("action"))
+        .containsExactly("add", "rollback", "add", "add", "replace");
     assertThat(page.path("next_cursor").asString()).isEqualTo("2");
   }
 
@@ -220,7 +222,7 @@ class SegmentEndpointsTest {
         .isZero();
     assertThat(sendRequest("PATCH a/policy?revision=1&retention_seconds=60", ""))
         .hasToString(
-            "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2,\"event_time\":false}")
+            "{\"segment\":\"a\",\"max_removed_share\":0.0,\"retention_seconds\":60,\"revision\":2,\"event_time\":false,\"update_retention_seconds\":7776000,\"expire_after_seconds\":0}")
         .isEqualTo(sendRequest("GET a/policy", ""));
 
     assertThat(sendRequest("DELETE a?start_version=1", "").path("code").asString())

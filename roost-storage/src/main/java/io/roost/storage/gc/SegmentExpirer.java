@@ -1,0 +1,82 @@
+package io.roost.storage.gc;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoredObject;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Deletes a segment whose last version is older than its policy's {@code expireAfter}. Blocking and
+ * thread-safe.
+ *
+ * <p>Invariant: the tombstone replaces exactly the version and the policy revision that were
+ * judged, however long the collector stalls.
+ */
+final class SegmentExpirer {
+  static final String SOURCE = "expire-after";
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final MetadataReader metadata;
+
+  /** By segment, the expiry of its last verified pointer. */
+  private final Map<String, Deadline> deadlines = new ConcurrentHashMap<>();
+
+  SegmentExpirer(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    this.metadata = new MetadataReader(store, environment.createRetrier());
+  }
+
+  boolean isDue(String segment, RetentionClock clock) {
+    Deadline deadline = deadlines.get(segment);
+    return deadline != null && clock.hasPassed(deadline);
+  }
+
+  /** Returns whether it deleted, or would delete, the segment of the verified {@code pointer}. */
+  boolean expireSegment(Pointer pointer, RetentionClock clock, boolean isDryRun) {
+    String segment = pointer.segment();
+    SegmentPolicy policy = pointer.policy();
+    if (policy.expireAfter().isZero()
+        || policy.maxRemovedShare() < 1
+        || pointer.getData() == null) {
+      deadlines.remove(segment);
+      return false;
+    }
+    VersionRecord record = pointer.history().getLast();
+    // The record is stored after the commit.
+    Deadline deadline =
+        metadata
+            .readObject(record.getKey(), StoredObject::lastModified)
+            .map(storeTime -> Deadline.of(record, storeTime, policy.expireAfter()))
+            .orElseGet(() -> clock.createDeadline(policy.expireAfter()));
+    deadlines.put(segment, deadline);
+    return clock.hasPassed(deadline) && (isDryRun || publishTombstone(pointer));
+  }
+
+  private boolean publishTombstone(Pointer pointer) {
+    LoadOptions options =
+        LoadOptions.DEFAULT.withBaseVersion(pointer.getVersion()).withSource(SOURCE);
+    try (var publisher = new Publisher(store, environment)) {
+      var _ =
+          publisher
+              .beginLoad(pointer.segment(), options)
+              .publishExpiry(pointer.settings().revisedPolicy());
+      return true;
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.CONFLICT) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package io.roost.storage.gc;
+
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.IdIndex;
+import io.roost.storage.metadata.IdIndexBlock;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.UpdateMarker;
+import io.roost.storage.metadata.VersionKind;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreRetrier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+
+/**
+ * Deletes the ids of updates that are older than their segment's update retention, oldest first,
+ * with those of attempts that lost. Blocking and thread-safe. See {@link UpdateMarker} for the
+ * invariant.
+ */
+final class UpdateExpirer {
+  private static final int MAX_STEP_LENGTH = 256;
+  private static final int PARALLELISM = 128;
+
+  /** No step starts later, so that a backlog delays no collection for long. */
+  private static final Duration SEGMENT_TIME_LIMIT = Duration.ofSeconds(30);
+
+  /** A collector waits this much longer than the retention, so that it deletes in batches. */
+  private static final int BATCHES_PER_RETENTION = 100;
+
+  private record Timer(Duration retention, Deadline deadline) {}
+
+  private record Version(long number, List<ObjectSummary> objects, Deadline deadline) {}
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
+  private final StoreRetrier retrier;
+  private final MetadataReader metadata;
+
+  /** By segment, the time before which there is nothing to delete. */
+  private final Map<String, Timer> timers = new ConcurrentHashMap<>();
+
+  UpdateExpirer(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(store, retrier);
+  }
+
+  boolean isDue(String segment, RetentionClock clock) {
+    Timer timer = timers.get(segment);
+    return timer != null && clock.hasPassed(timer.deadline());
+  }
+
+  /** Returns the bytes that it deleted, or would delete, for the verified {@code pointer}. */
+  long deleteUpdates(Pointer pointer, RetentionClock clock, boolean isDryRun) {
+    String segment = pointer.segment();
+    Duration retention = pointer.policy().updateRetention();
+    Timer timer = timers.get(segment);
+    if (timer != null && timer.retention().equals(retention) && !isDue(segment, clock)) {
+      return 0;
+    }
+    if (retention.isZero()
+        || (pointer.history().size() == pointer.getVersion()
+            && pointer.history().stream().allMatch(VersionKind.OVERWRITE::matchesRecord))) {
+      timers.remove(segment);
+      return 0;
+    }
+    timers.put(segment, new Timer(retention, Deadline.PASSED));
+    return retrier.call(() -> UpdateIds.hasObjects(store, segment))
+        ? deleteExpired(pointer, clock, isDryRun)
+        : finishSegment(pointer, clock.createDeadline(retention), isDryRun);
+  }
+
+  private long deleteExpired(Pointer pointer, RetentionClock clock, boolean isDryRun) {
+    String segment = pointer.segment();
+    Duration retention = pointer.policy().updateRetention();
+    long deadlineNanos = environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos();
+    long keptVersion = UpdateMarker.FIRST_KEPT.readVersion(metadata, segment);
+    long nextVersion = UpdateMarker.FIRST_UNDELETED.readVersion(metadata, segment);
+    long freedBytes = 0;
+    for (int length = Pointer.MAX_HISTORY_LENGTH;
+        environment.time().nanoTime() - deadlineNanos < 0;
+        length = Math.min(4 * length, MAX_STEP_LENGTH)) {
+      List<Version> versions = readVersions(pointer, nextVersion, length);
+      // A restored backup can have ids before keptVersion, which the store dates anew.
+      List<Version> expired =
+          versions.stream()
+              .takeWhile(
+                  version -> version.number() < keptVersion || clock.hasPassed(version.deadline()))
+              .toList();
+      if (!expired.isEmpty()) {
+        List<ObjectSummary> objects = listObjects(expired);
+        // A few versions without ids are cheaper to list again than to record.
+        boolean isRecorded = !isDryRun && (!objects.isEmpty() || length == MAX_STEP_LENGTH);
+        if (isRecorded && !deleteVersions(pointer, expired)) {
+          break;
+        }
+        freedBytes += sumLengths(objects);
+        nextVersion = expired.getLast().number() + 1;
+      }
+      if (expired.size() < length) {
+        Deadline oldest =
+            expired.size() < versions.size()
+                ? versions.get(expired.size()).deadline()
+                : clock.createDeadline(retention);
+        return freedBytes + finishSegment(pointer, oldest, isDryRun);
+      }
+    }
+    return freedBytes;
+  }
+
+  /** A version without ids has nothing to delete. */
+  private List<Version> readVersions(Pointer pointer, long firstVersion, int count) {
+    return environment.mapInParallel(
+        // The first load after a restore uploads its ids for the first number of a gap.
+        LongStream.iterate(
+                firstVersion,
+                number -> number <= pointer.getVersion(),
+                number -> Math.max(number + 1, pointer.gaps().roundUp(number)))
+            .limit(count)
+            .boxed()
+            .toList(),
+        PARALLELISM,
+        number -> {
+          List<ObjectSummary> objects = new ArrayList<>();
+          store.forEachObject(
+              UpdateIds.getPrefix(pointer.segment(), number), retrier, objects::add);
+          return new Version(
+              number,
+              objects,
+              objects.stream()
+                  .map(ObjectSummary::lastModified)
+                  .max(Comparator.naturalOrder())
+                  .map(storeTime ->
+                      Deadline.of(
+                          metadata.readRecordOrLost(pointer, number),
+                          storeTime,
+                          pointer.policy().updateRetention()))
+                  .orElse(Deadline.PASSED));
+        });
+  }
+
+  /** Returns false, and deletes nothing, if the policy has changed since {@code pointer}. */
+  private boolean deleteVersions(Pointer pointer, List<Version> expired) {
+    String segment = pointer.segment();
+    if (!metadata.readPointer(segment).pointer().policy().equals(pointer.policy())) {
+      return false;
+    }
+    expired.reversed().stream()
+        .filter(version -> !version.objects().isEmpty())
+        .findFirst()
+        .ifPresent(last ->
+            UpdateMarker.FIRST_KEPT.raiseVersion(store, environment, segment, last.number() + 1));
+    deleteObjects(listObjects(expired));
+    UpdateMarker.FIRST_UNDELETED.raiseVersion(
+        store, environment, segment, expired.getLast().number() + 1);
+    return true;
+  }
+
+  /** Deletes the index blocks that hold expired ids, and waits for the {@code oldest} update. */
+  private long finishSegment(Pointer pointer, Deadline oldest, boolean isDryRun) {
+    long keptVersion = UpdateMarker.FIRST_KEPT.readVersion(metadata, pointer.segment());
+    List<ObjectSummary> blocks =
+        keptVersion == 1
+            ? List.of()
+            : new IdIndex(store, environment, pointer)
+                .listBlocks().stream()
+                    .filter(block -> block.firstVersion() < keptVersion)
+                    .map(IdIndexBlock::object)
+                    .toList();
+    if (!isDryRun) {
+      deleteObjects(blocks);
+      Duration retention = pointer.policy().updateRetention();
+      Deadline deadline =
+          oldest.withDuration(retention.plus(retention.dividedBy(BATCHES_PER_RETENTION)));
+      timers.put(pointer.segment(), new Timer(retention, deadline));
+    }
+    return sumLengths(blocks);
+  }
+
+  private void deleteObjects(List<ObjectSummary> objects) {
+    environment.forEachInParallel(
+        objects, PARALLELISM, object -> retrier.run(() -> store.delete(object.key())));
+  }
+
+  private static List<ObjectSummary> listObjects(List<Version> versions) {
+    return versions.stream().flatMap(version -> version.objects().stream()).toList();
+  }
+
+  private static long sumLengths(List<ObjectSummary> objects) {
+    return objects.stream().mapToLong(ObjectSummary::length).sum();
+  }
+}

@@ -1,0 +1,304 @@
+package io.roost.storage.gc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
+import io.roost.storage.UpdateFixture;
+import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.gc.CollectorAction.Kind;
+import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.PointerSettings;
+import io.roost.storage.metadata.RevisedPolicy;
+import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.publish.IdUpdate;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.TimedReplacement;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The update retention and the expiry of segments. */
+class LifetimeTest extends UpdateFixture {
+  private static final String UPDATE_PREFIX = "history/list/updates/";
+  private static final Duration WEEK = Duration.ofDays(7);
+  private static final Duration PAST_RETENTION = Duration.ofDays(91);
+
+  @Test
+  void aNewSegmentKeepsTheIdsOfUpdatesAndOfLostAttemptsFor90Days() {
+    new Publisher(stallFirstPut(Pointer.PREFIX, () -> addId(1)), environment)
+        .addIds("list", IdSet.of(2), OPTIONS);
+    collectAfter(Duration.ofDays(89));
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(3);
+    addId(1);
+
+    collectAfter(Duration.ofDays(2));
+
+    assertThat(listKeys(UPDATE_PREFIX)).singleElement().asString().startsWith(UPDATE_PREFIX + "4-");
+    assertThat(readHistory(store, 1).firstVersion()).isEqualTo(4);
+    assertThat(describeHistory(store, 1)).containsExactly("4 ADD");
+    assertContent("list", 1, 2);
+  }
+
+  @Test
+  void aSegmentOfAnEarlierReleaseKeepsThemEvenThroughARepair() {
+    var earlier = new RevisedPolicy(new SegmentPolicy(1, Duration.ZERO), 0);
+    var settings =
+        new PointerSettings("list", 0, 0, earlier, VersionGaps.NONE, AbortFilter.EMPTY, Map.of());
+    addId(1);
+    store.put(PointerSettings.getKey("list"), settings.encode(), WriteCondition.NONE);
+    store.delete(Pointer.getKey("list"));
+    new PointerRepairer(store, environment).repairPointer("list", null);
+
+    collectAfter(Duration.ofDays(1000));
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+
+    setPolicy(null, WEEK, null);
+    collectAfter(Duration.ZERO);
+    assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void theInitialSettingsOfAnEarlierReleaseDoNotBlockANewSegment() {
+    var earlier = new RevisedPolicy(new SegmentPolicy(1, Duration.ZERO), 0);
+    var settings =
+        new PointerSettings("new", 0, 0, earlier, VersionGaps.NONE, AbortFilter.EMPTY, Map.of());
+    store.put(PointerSettings.getKey("new"), settings.encode(), WriteCondition.NONE);
+
+    assertThat(publisher.publishSegment("new", IdSet.of(1)).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aLongerRetentionStopsARunningCollection() {
+    addId(1);
+    time.sleep(PAST_RETENTION);
+
+    createCollector(
+            interceptOnce(
+                Operation.LIST,
+                UPDATE_PREFIX,
+                request -> {
+                  setPolicy(null, Duration.ofDays(100), null);
+                  return request.get();
+                }))
+        .collectGarbage();
+
+    assertThat(describeHistory(store, 1)).containsExactly("2 ADD", "1 REPLACE");
+  }
+
+  @Test
+  void theNextCollectionFinishesAnInterruptedDeletion() {
+    IntStream.range(0, 20).forEach(this::addId);
+    time.sleep(PAST_RETENTION);
+    var deleteCount = new AtomicInteger();
+    var failing =
+        createCollector(
+            interceptAll(
+                Operation.DELETE,
+                UPDATE_PREFIX,
+                request -> {
+                  if (deleteCount.incrementAndGet() > 3) {
+                    throw new IllegalStateException("killed");
+                  }
+                  return request.get();
+                }));
+
+    assertThatThrownBy(failing::collectGarbage).hasMessage("killed");
+    assertThat(readHistory(store, 0).entries()).isEmpty();
+
+    collectAfter(Duration.ZERO);
+    assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void aRemovalOrRollbackThatStartedBeforeTheKeptUpdatesIsRefused() {
+    publisher.updatePolicy(
+        "list", policy -> policy.withChanges(null, Duration.ofDays(100), null, null, null));
+    addId(1);
+    collectAfter(PAST_RETENTION);
+    var stale = OPTIONS.withStartVersion(1L);
+
+    assertFails(
+        ErrorCode.VERSION_EXPIRED,
+        () -> publishBatch(List.of(beginUpdate(stale, IdUpdate.of(null, IdSet.of(1))))));
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> publisher.rollBackSegment("list", 1, stale));
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publisher.publishSegment("list", IdSet.of(2)));
+    assertContent("list", 1);
+
+    publishBatch(List.of(beginUpdate(OPTIONS, IdUpdate.of(null, IdSet.of(1)))));
+    assertContent("list");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void anEventOrExportThatIsOlderThanTheKeptUpdatesIsRefused(int keptVersionCount) {
+    enableEventTime();
+    Instant unsubscribeTime = getCurrentTime();
+    publishEvent(1, true, unsubscribeTime);
+    collectAfter(PAST_RETENTION);
+    IntStream.range(0, keptVersionCount).forEach(_ -> publishEvent(2, false, getCurrentTime()));
+    Instant earlier = unsubscribeTime.minusSeconds(1);
+    var export = new TimedReplacement(IdSet.of(), earlier, Map.of(), Map.of());
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> publishEvent(1, false, earlier));
+    int readCount =
+        countHistoryReads(target ->
+            assertFails(
+                ErrorCode.VERSION_EXPIRED,
+                () -> target.publishReplacement("list", export, OPTIONS.withAllowRemovals(true))));
+
+    assertThat(readCount).isLessThan(1500);
+    assertContent("list", 1);
+    publishEvent(1, false, unsubscribeTime.plusSeconds(1));
+    assertContent("list");
+  }
+
+  @Test
+  void aRepairThatNeedsCollectedIdsWritesNothing() {
+    publisher.updatePolicy(
+        "list", policy -> policy.withChanges(null, Duration.ofDays(100), null, null, null));
+    String objectKey = addId(1).data().getObjectKey();
+    collectAfter(PAST_RETENTION);
+    store.delete(objectKey);
+    List<ObjectSummary> before = store.list("");
+
+    assertThatThrownBy(() -> new PointerRepairer(store, environment).repairPointer("list", null))
+        .hasMessageContaining("--object");
+
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @Test
+  void aSegmentExpiresAfterItsLastVersion() {
+    setPolicy(null, null, WEEK);
+    collectAfter(Duration.ofDays(6));
+    addId(1);
+    collectAfter(Duration.ofDays(6));
+    runCollections(3);
+    assertContent("list", 1);
+    time.sleep(Duration.ofDays(1));
+    List<ObjectSummary> before = store.list("");
+
+    assertThat(collector.planCollection().actions())
+        .containsExactly(new CollectorAction(Kind.EXPIRE_SEGMENT, "pointers/list"));
+    assertThat(store.list("")).isEqualTo(before);
+
+    runCollections(4);
+    assertThat(readPointer().history().getLast().source()).isEqualTo("expire-after");
+    assertThat(readCatalog()).containsEntry("list", 3L);
+    assertThat(listKeys("data/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5})
+  void aSegmentWithALimitOnRemovalsNeverExpiresEvenIfEmpty(double share) {
+    setPolicy(share, null, WEEK);
+
+    collectAfter(Duration.ofDays(1000));
+
+    assertThat(readPointer().getVersion()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aVersionOrAPolicyChangeDuringTheDecisionKeepsTheSegment(boolean addsId, boolean isAtSwap) {
+    setPolicy(null, null, WEEK);
+    time.sleep(WEEK.plusDays(1));
+    Runnable change = addsId ? () -> addId(1) : () -> setPolicy(null, null, WEEK);
+    var recordReadCount = new AtomicInteger();
+
+    CollectionReport report =
+        createCollector(
+                isAtSwap
+                    ? stallFirstPut(Pointer.PREFIX, change)
+                    : interceptAll(
+                        Operation.GET,
+                        "history/list/versions/1",
+                        request -> {
+                          // The first read verifies the pointer, and the second dates the version.
+                          if (recordReadCount.incrementAndGet() == 2) {
+                            change.run();
+                          }
+                          return request.get();
+                        }))
+            .collectGarbage();
+
+    assertThat(report.problems()).isEmpty();
+    assertThat(readPointer().getData()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0, 100", "100, 100"})
+  void aJumpOfWallClocksShortensNothing(int storeDays, int collectorDays) {
+    setPolicy(null, null, WEEK);
+    addId(1);
+    storeClockOffset = Duration.ofDays(storeDays);
+    var jumped =
+        new GarbageCollector(store, CollectorOptions.DEFAULT, shiftWallClock(collectorDays));
+
+    IntStream.range(0, 3).forEach(_ -> assertThat(jumped.collectGarbage().problems()).isEmpty());
+
+    assertContent("list", 1);
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-100, 0", "0, -100"})
+  void aClockThatWasBehindAtThePublicationShortensNothing(int storeDays, int publisherDays) {
+    collectAfter(Duration.ofDays(200));
+    setPolicy(null, null, WEEK);
+    storeClockOffset = Duration.ofDays(storeDays);
+    new Publisher(store, shiftWallClock(publisherDays)).addIds("list", IdSet.of(1), OPTIONS);
+    storeClockOffset = Duration.ZERO;
+
+    runCollections(3);
+
+    assertContent("list", 1);
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+  }
+
+  private StorageEnvironment shiftWallClock(int days) {
+    var shifted =
+        new TimeSource() {
+          @Override
+          public long nanoTime() {
+            return time.nanoTime();
+          }
+
+          @Override
+          public long currentTimeMillis() {
+            return time.currentTimeMillis() + Duration.ofDays(days).toMillis();
+          }
+
+          @Override
+          public void sleep(Duration duration) {
+            time.sleep(duration);
+          }
+        };
+    return new StorageEnvironment(shifted, environment.random(), Runnable::run, Duration.ZERO);
+  }
+
+  private void setPolicy(Double share, Duration updateRetention, Duration expireAfter) {
+    publisher.updatePolicy(
+        "list", policy -> policy.withChanges(share, null, null, updateRetention, expireAfter));
+  }
+
+  private Pointer readPointer() {
+    return metadata.readPointer("list").pointer();
+  }
+}
