@@ -6,6 +6,7 @@ import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.io.IOException;
@@ -26,7 +27,7 @@ final class WriteThrough {
   /** Bounds the fetch buffers that wait for a slow disk. */
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
-  /** Fewer pages would cut one of the fill's reads in two, and save little. */
+  /** A miss of fewer pages would cut one of the fill's reads in two, and save little. */
   private static final int MIN_PAGES_LENGTH = VersionFill.MAX_READ_LENGTH / 4;
 
   private record Offer(RangeRequest request, FetchedRange range) {}
@@ -44,8 +45,11 @@ final class WriteThrough {
   /** Returns the caller's view of {@code range}, which stays open until it has been written. */
   FetchedRange offerRange(RangeRequest request, FetchedRange range) {
     int chargedBytes = Math.max(DiskBlock.LENGTH, request.getLength());
-    if ((request instanceof PageRequest && request.getLength() < MIN_PAGES_LENGTH)
-        || !freeBytes.tryAcquire(chargedBytes)) {
+    boolean isShortMiss =
+        request instanceof PageRequest
+            && request.priority() != Priority.SCAN
+            && request.getLength() < MIN_PAGES_LENGTH;
+    if (isShortMiss || !freeBytes.tryAcquire(chargedBytes)) {
       return range;
     }
     var referenceCount = new AtomicInteger(2);

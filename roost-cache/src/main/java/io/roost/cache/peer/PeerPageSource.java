@@ -28,9 +28,9 @@ import java.util.function.Supplier;
 /**
  * Reads from the peers that the assignment names, and from the store whatever they do not supply.
  *
- * <p>A request is cut into one transfer per partition. A transfer asks its peers in order and then
- * this reader's own {@link FillServer}. It stays with a source while that returns bytes, and
- * verifies each reply against the caller's directory entries.
+ * <p>A request is cut into one transfer for adjacent partitions with the same sources. A transfer
+ * asks its peers in order and then this reader's own {@link FillServer}. It stays with a source
+ * while that returns bytes, and verifies each reply against the caller's directory entries.
  *
  * <p>Invariant: the buffer is released or passed on only after every transfer has ended, so no late
  * reply can overwrite a buffer that was reused.
@@ -156,10 +156,16 @@ public final class PeerPageSource implements PageSource {
     List<Transfer> transfers = new ArrayList<>();
     for (int start = 0, end = 0; start < pages.size(); start = end) {
       int firstKey = pages.get(start).firstKey();
-      while (end < Math.min(pages.size(), start + FillServer.MAX_PAGE_COUNT)
-          && pages.get(end).firstKey() <= roles.getLastKey(firstKey)) {
-        end++;
+      List<FillSource> sources = roles.listPageSources(firstKey, _ -> true);
+      int lastKey = roles.getLastKey(firstKey);
+      for (; end < Math.min(pages.size(), start + FillServer.MAX_PAGE_COUNT); end++) {
+        int key = pages.get(end).firstKey();
+        if (key > lastKey && !sources.equals(roles.listPageSources(key, _ -> true))) {
+          break;
+        }
+        lastKey = roles.getLastKey(key);
       }
+
       transfers.add(
           new Transfer(
               pageRequest.slice(start, end),

@@ -52,6 +52,7 @@ final class FillFleet {
   final List<Reader> readers = new ArrayList<>();
   final SplittableRandom random;
   long storeBytes;
+  int storeReadCount;
   long openBufferBytes;
 
   private final List<Runnable> tasks = new ArrayList<>();
@@ -127,6 +128,7 @@ final class FillFleet {
   private CompletableFuture<FetchedRange> readStore(
       long offset, int length, Consumer<MemorySegment> verifier) {
     storeBytes += length;
+    storeReadCount++;
     var result = new CompletableFuture<FetchedRange>();
     tasks.add(() -> {
       FetchedRange range = createBuffer(length);

@@ -92,6 +92,18 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void adjacentPartitionsOfOneLoaderShareAStoreRead() {
+    var fleet = new FillFleet(2, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    Reader caller = fleet.readers.getFirst();
+    caller.assignment =
+        Assignment.of(1, FillFleet.createPlacement(fleet.readers.subList(1, 2), THREE_BY_RANGE));
+
+    fleet.assertResult(SCAN, caller.source.readRange(SCAN));
+
+    assertThat(fleet.storeReadCount).isOne();
+  }
+
+  @Test
   void theFirstReplicaFillsItsDiskFromItsOwnMemory() {
     var fleet = new FillFleet(1, THREE_BY_RANGE, RETAINED_BYTES, 1);
     Reader reader = fleet.readers.getFirst();

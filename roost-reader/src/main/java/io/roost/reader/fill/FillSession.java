@@ -16,20 +16,25 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Answers the FILL frames of one connection. Confined to its event loop, except where stated.
  *
- * <p>Invariant: at most one reply is being built or is unsent, so a slow peer holds one buffer. The
- * event loop only writes it; the worker copies and decodes the pages.
+ * <p>Invariant: the replies that are being built or are unsent have at most the length of one long
+ * reply, which is all that a slow peer holds. Short replies overlap, because each passes through
+ * three threads. The event loop only writes them; the worker copies and decodes the pages.
  */
 public final class FillSession {
   /** Bounds one write on an event loop that also answers checks. A directory may be longer. */
-  private static final int MAX_REPLY_LENGTH = 4 * Page.MAX_LENGTH;
+  static final int MAX_REPLY_LENGTH = 4 * Page.MAX_LENGTH;
 
-  private record ReadyRequest(int requestId, RangeRequest prefix) {}
+  private record ReadyRequest(int requestId, RangeRequest prefix) {
+    int getChargedBytes() {
+      return Math.clamp(prefix.getLength(), MAX_REPLY_LENGTH / 32, MAX_REPLY_LENGTH);
+    }
+  }
 
   private final PeerFills fills;
   private final Connection connection;
   private final ReplyWriter replies;
   private Queue<ReadyRequest> readyRequests = new ArrayDeque<>(0);
-  private boolean isSending;
+  private int sendingBytes;
   private int pendingCount;
 
   public FillSession(PeerFills fills, Connection connection, ReplyWriter replies) {
@@ -54,20 +59,17 @@ public final class FillSession {
                 _ -> new ReadyRequest(requestId, request.range().getPrefix(MAX_REPLY_LENGTH))),
         ready -> {
           readyRequests.add(ready);
-          if (!isSending) {
-            startNextReply();
-          }
+          startReplies();
         },
         error -> refuseRequest(requestId, error));
   }
 
-  private void startNextReply() {
-    ReadyRequest next = connection.getChannel().isActive() ? readyRequests.poll() : null;
-    isSending = next != null;
-    if (next == null) {
-      // A deque never shrinks, and no budget covers an idle connection.
-      readyRequests = new ArrayDeque<>(0);
-    } else {
+  private void startReplies() {
+    while (connection.getChannel().isActive()
+        && !readyRequests.isEmpty()
+        && sendingBytes + readyRequests.element().getChargedBytes() <= MAX_REPLY_LENGTH) {
+      ReadyRequest next = readyRequests.remove();
+      sendingBytes += next.getChargedBytes();
       fills.worker.execute(() -> {
         var _ =
             fills.server.runWithDiskBytes(
@@ -78,12 +80,21 @@ public final class FillSession {
                 });
       });
     }
+    if (sendingBytes == 0) {
+      // A deque never shrinks, and no budget covers an idle connection.
+      readyRequests = new ArrayDeque<>(0);
+    }
+  }
+
+  private void finishReply(ReadyRequest request) {
+    sendingBytes -= request.getChargedBytes();
+    startReplies();
   }
 
   /** Runs on the worker. */
   private void buildReply(ReadyRequest request) {
     try {
-      fills.queuedReplies.acquire();
+      fills.queuedReplyBytes.acquire(request.getChargedBytes());
     } catch (InterruptedException _) {
       return; // The reader is closing.
     }
@@ -91,20 +102,21 @@ public final class FillSession {
       ByteBuf reply = encodeReply(request);
       connection.execute(
           () -> {
-            fills.queuedReplies.release();
+            fills.queuedReplyBytes.release(request.getChargedBytes());
             releaseRequests(1);
-            var _ = connection.getChannel().writeAndFlush(reply).addListener(_ -> startNextReply());
+            var _ =
+                connection.getChannel().writeAndFlush(reply).addListener(_ -> finishReply(request));
           },
           () -> {
-            fills.queuedReplies.release();
+            fills.queuedReplyBytes.release(request.getChargedBytes());
             reply.release();
           });
     } catch (RuntimeException | OutOfMemoryError failure) {
-      fills.queuedReplies.release();
+      fills.queuedReplyBytes.release(request.getChargedBytes());
       connection.execute(
           () -> {
             refuseRequest(request.requestId, RoostException.from(failure));
-            startNextReply();
+            finishReply(request);
           },
           () -> {});
     }

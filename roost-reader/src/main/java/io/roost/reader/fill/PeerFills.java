@@ -35,13 +35,13 @@ public final class PeerFills implements AutoCloseable {
   static final int MAX_PENDING_REQUESTS = 1024;
 
   /** Bounds the buffers of replies that wait for a busy event loop. */
-  private static final int MAX_QUEUED_REPLIES = 4;
+  private static final int MAX_QUEUED_REPLY_BYTES = 4 * FillSession.MAX_REPLY_LENGTH;
 
   /** One part in this many of the fetch buffers may hold completed reads for peers. */
   private static final int RETAINED_BUFFER_DIVISOR = 8;
 
   final Semaphore pendingRequests = new Semaphore(MAX_PENDING_REQUESTS);
-  final Semaphore queuedReplies = new Semaphore(MAX_QUEUED_REPLIES);
+  final Semaphore queuedReplyBytes = new Semaphore(MAX_QUEUED_REPLY_BYTES);
   final LongAdder sentBytes = new LongAdder();
   final ExecutorService worker =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("roost-fill").daemon().factory());
