@@ -1,5 +1,7 @@
 package io.roost.bitmap;
 
+import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,6 +59,29 @@ public final class SegmentObject implements IdSet {
     try {
       ObjectDescriptor descriptor = ObjectEncoder.encode(ids, output);
       return parse(descriptor, MemorySegment.ofArray(output.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Encodes {@code ids} into {@code bytes}, and verifies them against {@code expected}. */
+  public static SegmentObject encode(IdSet ids, ObjectDescriptor expected, MemorySegment bytes) {
+    ByteBuffer buffer = bytes.asByteBuffer();
+    var output =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            buffer.put((byte) value);
+          }
+
+          @Override
+          public void write(byte[] source, int offset, int length) {
+            buffer.put(source, offset, length);
+          }
+        };
+    try {
+      ObjectEncoder.encode(ids, output);
+      return parse(expected, bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -56,6 +56,13 @@ public final class ObjectLoader {
         .readVerified(store, view -> downloadRange(view, version, start, length, verifier));
   }
 
+  /** Returns memory for an object, which garbage collection frees. */
+  public static MemorySegment allocateBytes(int length) {
+    return length < MIN_OFF_HEAP_LENGTH
+        ? MemorySegment.ofArray(new byte[length])
+        : Arena.ofAuto().allocate(length, Long.BYTES);
+  }
+
   /** Derives the reference to an object that no record names from its footer and directory. */
   public SegmentVersion describeObject(ObjectKey key) {
     return key.toVersion(
@@ -105,10 +112,7 @@ public final class ObjectLoader {
       int length,
       Function<MemorySegment, T> verifier) {
     String key = version.getObjectKey();
-    MemorySegment bytes =
-        length < MIN_OFF_HEAP_LENGTH
-            ? MemorySegment.ofArray(new byte[length])
-            : Arena.ofAuto().allocate(length, Long.BYTES);
+    MemorySegment bytes = allocateBytes(length);
     StoreRetrier retrier = environment.createRetrier();
     // That view reads the whole object for each range.
     int rangeLength = view instanceof ChecksumVerifyingStore ? length : RANGE_LENGTH;

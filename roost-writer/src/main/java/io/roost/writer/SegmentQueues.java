@@ -1,5 +1,8 @@
 package io.roost.writer;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Collections;
+import io.roost.storage.publish.CommittedBase;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.ErrorCode;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is a group commit. The thread of the oldest entry is the segment's leader. If its load is
  * an update, it also publishes those that follow it, up to the first that its batch does not take.
- * A load is enqueued after its input has been parsed, so none waits for another's upload.
+ * If an update follows, that becomes the leader at the commit, before the announcement. A load is
+ * enqueued after its input has been parsed, so none waits for another's upload.
  */
 final class SegmentQueues {
   private final Publisher publisher;
@@ -35,7 +39,10 @@ final class SegmentQueues {
 
   /** Its {@code isLeader} completes with false when a leader's batch takes {@code update}. */
   private record Entry(
-      String segment, @Nullable PendingUpdate update, CompletableFuture<Boolean> isLeader) {}
+      String segment,
+      @Nullable PendingUpdate update,
+      CompletableFuture<Boolean> isLeader,
+      AtomicReference<@Nullable CommittedBase> base) {}
 
   /** Creates queues in which a load that has waited for {@code timeout} is refused. */
   SegmentQueues(Publisher publisher, Duration timeout) {
@@ -55,7 +62,8 @@ final class SegmentQueues {
       if (awaitLeadership(entry)) {
         reserveMemory.run();
         UpdateBatch batch = publisher.createBatch(update);
-        batch.publishUpdates(() -> fillBatch(entry.segment(), batch));
+        batch.setPipeline(entry.base().getAndSet(null), base -> passBase(entry, base));
+        batch.publishUpdates(() -> fillBatch(entry, batch));
       }
     } finally {
       dequeueEntry(entry);
@@ -75,7 +83,7 @@ final class SegmentQueues {
   }
 
   private synchronized Entry enqueueEntry(String segment, @Nullable PendingUpdate update) {
-    var entry = new Entry(segment, update, new CompletableFuture<>());
+    var entry = new Entry(segment, update, new CompletableFuture<>(), new AtomicReference<>());
     SequencedSet<Entry> queue = queues.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
     queue.add(entry);
     queue.getFirst().isLeader().complete(true);
@@ -110,9 +118,28 @@ final class SegmentQueues {
     return isLeader.join();
   }
 
-  private synchronized void fillBatch(String segment, UpdateBatch batch) {
-    Iterator<Entry> followers = requireNonNull(queues.get(segment)).iterator();
+  /** Returns the entries after {@code leader}, or none if it has left its queue. */
+  private synchronized Iterator<Entry> iterateFollowers(Entry leader) {
+    SequencedSet<Entry> queue = queues.get(leader.segment());
+    if (queue == null || !queue.contains(leader)) {
+      return Collections.emptyIterator();
+    }
+    Iterator<Entry> followers = queue.iterator();
     followers.next();
+    return followers;
+  }
+
+  private synchronized void passBase(Entry leader, CommittedBase base) {
+    Iterator<Entry> followers = iterateFollowers(leader);
+    Entry next = followers.hasNext() ? followers.next() : null;
+    if (next != null && next.update() != null) {
+      next.base().set(base);
+      dequeueEntry(leader);
+    }
+  }
+
+  private synchronized void fillBatch(Entry leader, UpdateBatch batch) {
+    Iterator<Entry> followers = iterateFollowers(leader);
     while (followers.hasNext()) {
       Entry next = followers.next();
       if (next.update() == null || !batch.tryAdd(next.update())) {

@@ -48,6 +48,7 @@ public final class Load {
   private final LoadOptions options;
   private Consumer<SegmentVersion> beforeBaseDownload = _ -> {};
   private @Nullable SegmentObject base;
+  private @Nullable UpdatedSet updatedSet;
   private @Nullable Long protectedVersion;
   private long startVersion;
 
@@ -125,6 +126,15 @@ public final class Load {
     this.base = base;
   }
 
+  void setListener(PointerTransaction.SwapListener listener) {
+    transaction.setListener(listener);
+  }
+
+  /** Returns the result of the last {@link #applyUpdate}, if any. */
+  @Nullable UpdatedSet getUpdatedSet() {
+    return updatedSet;
+  }
+
   /** Compares {@code ids} with the base version. */
   public SetDiff computeDiff(IdSet ids) {
     return findUpdatedSet(ids)
@@ -139,7 +149,8 @@ public final class Load {
 
   /** Returns the base version's ids with {@code update} applied. */
   public IdSet applyUpdate(IdUpdate update) {
-    return new UpdatedSet(readBase(), update);
+    updatedSet = new UpdatedSet(readBase(), update);
+    return updatedSet;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.SegmentObject;
@@ -24,8 +26,13 @@ final class LockedBase implements AutoCloseable {
   private final boolean needsObject;
   private final TicketLock.Lease lease;
 
+  private final @Nullable CommittedBase previous;
+
   /** Runs beside the lock's requests, and is current unless the lock was contended. */
   private final CompletableFuture<VerifiedPointer> earlyRead;
+
+  /** Verifies the stored pointer beside the upload, if the base comes from {@code previous}. */
+  private CompletableFuture<?> deferredRead = CompletableFuture.allOf();
 
   private @Nullable VerifiedPointer verified;
   private @Nullable SegmentVersion objectData;
@@ -35,14 +42,23 @@ final class LockedBase implements AutoCloseable {
   private CompletableFuture<Void> earlyDownload = CompletableFuture.allOf();
 
   /** Waits for the lock. */
-  LockedBase(SegmentPublisher publisher, boolean needsObject) {
+  LockedBase(SegmentPublisher publisher, boolean needsObject, @Nullable CommittedBase previous) {
+    this.previous = previous;
     this.publisher = publisher;
     this.needsObject = needsObject;
     Executor executor = publisher.environment.executor();
-    this.earlyRead = CompletableFuture.supplyAsync(publisher::readPointer, executor);
+    this.earlyRead =
+        CompletableFuture.supplyAsync(
+            () ->
+                previous != null && previous.isRecorded.join()
+                    ? previous.pointer
+                    : publisher.readPointer(),
+            executor);
     this.lease =
-        publisher.lock.acquireLease(pointer ->
-            earlyDownload = CompletableFuture.runAsync(() -> prefetchObject(pointer), executor));
+        publisher.lock.acquireLease(
+            previous,
+            pointer ->
+                earlyDownload = earlyDownload.thenRunAsync(() -> prefetchObject(pointer), executor));
   }
 
   /** Verifies the pointer. With {@code needsObject}, it downloads the version meanwhile. */
@@ -53,11 +69,20 @@ final class LockedBase implements AutoCloseable {
           StorageEnvironment.joinFuture(earlyDownload);
           prefetchObject(lease.getPointer());
         });
+    if (previous != null && previous.pointer.equals(verified)) {
+      deferredRead =
+          CompletableFuture.supplyAsync(publisher::readPointer, publisher.environment.executor());
+    }
   }
 
-  /** Reads the pointer again if it is older than {@code version}. */
-  void requireVersion(long version) {
-    if (getPointer().getVersion() < version) {
+  /** Returns recent updates whose ids need not be read, by their objects. */
+  Map<SegmentVersion, IdUpdate> getKnownUpdates() {
+    return previous == null ? Map.of() : previous.updates;
+  }
+
+  /** Reads the pointer again if it is older than {@code version} or {@code revision}. */
+  void requirePosition(long version, long revision) {
+    if (getPointer().getVersion() < version || getPointer().revision() < revision) {
       verified = publisher.readPointer();
     }
   }
@@ -84,6 +109,28 @@ final class LockedBase implements AutoCloseable {
     return load;
   }
 
+  /** As {@link #createLoad}, for an update. {@code onCommit} runs before its announcement. */
+  Load createUpdate(LoadOptions options, LoadLookup lookup, Consumer<CommittedBase> onCommit) {
+    Load load = createLoad(options, lookup);
+    load.setListener(
+        new PointerTransaction.SwapListener() {
+          @Override
+          public void beforeSwap() {
+            StorageEnvironment.joinFuture(deferredRead);
+          }
+
+          @Override
+          public void afterSwap(VerifiedPointer pointer, CompletableFuture<Boolean> isRecorded) {
+            VersionRecord record = pointer.getPointer().history().getLast();
+            String etag = lease.getEtag(record.version());
+            lease.recordResult(record);
+            UpdatedSet ids = requireNonNull(load.getUpdatedSet());
+            onCommit.accept(new CommittedBase(pointer, isRecorded, etag, ids, previous));
+          }
+        });
+    return load;
+  }
+
   void recordResult(VersionRecord record) {
     lease.recordResult(record);
   }
@@ -106,7 +153,7 @@ final class LockedBase implements AutoCloseable {
         break;
       }
     }
-    requireVersion(version);
+    requirePosition(version, 0);
   }
 
   private void prefetchObject(Pointer pointer) {
@@ -115,7 +162,10 @@ final class LockedBase implements AutoCloseable {
       return;
     }
     objectData = data;
-    object = null;
+    object = previous == null ? null : previous.deriveObject(data);
+    if (object != null) {
+      return;
+    }
     try {
       object = new ObjectLoader(publisher.store, publisher.environment).loadObject(data);
     } catch (RoostException failure) {

@@ -28,6 +28,9 @@ public final class PendingUpdate {
   final CompletableFuture<VersionRecord> result = new CompletableFuture<>();
   final long startVersion;
 
+  /** The revision of the pointer after the update's arrival. No older policy may decide it. */
+  final long startRevision;
+
   /** The version as of which {@code lookup} holds. The first comes from an unverified pointer. */
   long searchedVersion;
 
@@ -54,6 +57,7 @@ public final class PendingUpdate {
   PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
     this.segment = pointer.segment();
     this.startVersion = startVersion;
+    this.startRevision = pointer.revision();
     this.checkedVersion = startVersion;
     this.searchedVersion = pointer.getVersion();
     this.startData = pointer.getData();

@@ -59,6 +59,15 @@ final class PointerTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(PointerTransaction.class);
   private static final int MAX_UPLOAD_COUNT = 4;
 
+  /** Extends the compare-and-swap of a load. Both methods run on the load's thread. */
+  interface SwapListener {
+    /** Throws to end the load. */
+    default void beforeSwap() {}
+
+    /** The load goes on to record the version in {@code pointer}, and then to announce it. */
+    default void afterSwap(VerifiedPointer pointer, CompletableFuture<Boolean> isRecorded) {}
+  }
+
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
   private final StoreRetrier retrier;
@@ -80,6 +89,7 @@ final class PointerTransaction {
 
   private VerifiedPointer observed;
   private @Nullable SegmentVersion upload;
+  private SwapListener listener = new SwapListener() {};
   private int uploadCount;
   private boolean hasUnresolvedWrite;
 
@@ -129,6 +139,10 @@ final class PointerTransaction {
                     () -> metadata.readRecordOrLost(getPointer(), baseVersion))
                 .map(VersionRecord::data)
                 .orElse(null);
+  }
+
+  void setListener(SwapListener listener) {
+    this.listener = listener;
   }
 
   LoadLookup getLookup() {
@@ -321,6 +335,7 @@ final class PointerTransaction {
       if (applyVersionFloor(originCheck)) {
         continue;
       }
+      listener.beforeSwap();
       timeline.awaitProvableOrder(sentNanos);
       options.checkCaller();
       try {
@@ -338,10 +353,21 @@ final class PointerTransaction {
         hasUnresolvedWrite = true;
         throw failure;
       }
-      checkCatalog();
-      evidence.recordCurrentVersion(getPointer());
+      recordVersion();
     }
     return committed;
+  }
+
+  private void recordVersion() {
+    var isRecorded = new CompletableFuture<Boolean>();
+    try {
+      listener.afterSwap(observed, isRecorded);
+      checkCatalog();
+      evidence.recordCurrentVersion(getPointer());
+      isRecorded.complete(true);
+    } finally {
+      isRecorded.complete(false);
+    }
   }
 
   /** Returns whether the pointer had to change, because a restore may have lost its next number. */

@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import java.time.Duration;
+import java.util.Map;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
@@ -136,6 +138,7 @@ public final class Publisher implements AutoCloseable {
       segment.rules.checkUpdates(
           segment.readPointer().getPointer(),
           List.of(update),
+          Map.of(),
           (_, failure) -> {
             throw failure;
           });
@@ -145,6 +148,11 @@ public final class Publisher implements AutoCloseable {
   /** Returns a batch that holds {@code first}, whose change must be set. */
   public UpdateBatch createBatch(PendingUpdate first) {
     return new UpdateBatch(getSegment(first.getSegment()), first);
+  }
+
+  /** Returns whether updates of {@code segment} have waited for another process's recently. */
+  public boolean wasContendedWithin(String segment, Duration duration) {
+    return getSegment(segment).lock.hasWaitedWithin(duration);
   }
 
   /** Adds {@code ids} to whichever version is current at the commit. It never conflicts. */

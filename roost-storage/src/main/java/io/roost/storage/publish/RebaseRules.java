@@ -1,5 +1,6 @@
 package io.roost.storage.publish;
 
+import io.roost.storage.SegmentVersion;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -83,11 +84,13 @@ final class RebaseRules {
    * removals share one read of such a version. An update with event times drops the superseded
    * ones.
    *
+   * @param knownUpdates updates whose ids need not be read, by their objects
    * @param onFailure is thread-safe, and may be called several times for an update
    */
   void checkUpdates(
       Pointer pointer,
       List<PendingUpdate> updates,
+      Map<SegmentVersion, IdUpdate> knownUpdates,
       BiConsumer<PendingUpdate, RoostException> onFailure) {
     List<PendingUpdate> removals = new ArrayList<>();
     List<PendingUpdate> timedUpdates = new ArrayList<>();
@@ -124,6 +127,7 @@ final class RebaseRules {
                 pointer,
                 version,
                 removals.stream().filter(removal -> removal.checkedVersion < version).toList(),
+                knownUpdates,
                 onFailure));
     removals.forEach(removal -> removal.checkedVersion = pointer.getVersion());
   }
@@ -177,6 +181,7 @@ final class RebaseRules {
       Pointer pointer,
       long version,
       List<PendingUpdate> removals,
+      Map<SegmentVersion, IdUpdate> knownUpdates,
       BiConsumer<PendingUpdate, RoostException> onFailure) {
     Optional<int[]> addedIds;
     try {
@@ -184,7 +189,11 @@ final class RebaseRules {
       if (!VersionKind.ADDITION.matchesRecord(record)) {
         return;
       }
-      addedIds = UpdateIds.readIds(publisher.metadata, record).added();
+      IdUpdate known = record.data() == null ? null : knownUpdates.get(record.data());
+      addedIds =
+          known == null
+              ? UpdateIds.readIds(publisher.metadata, record).added()
+              : Optional.of(UpdateIds.listIds(known.added()));
     } catch (RoostException failure) {
       removals.forEach(removal -> onFailure.accept(removal, failure));
       return;

@@ -135,7 +135,7 @@ final class SegmentPublisher {
     options.checkUpdateOptions();
     long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
     timeline.recordArrival(segment, arrivalNanos);
-    // A look-up depends only on its pointer, which has usually not changed since it was last seen.
+    // The pointer has usually changed little since it was last seen, so the look-up starts early.
     Pointer expected =
         Objects.requireNonNullElseGet(latestPointer.get(), () -> Pointer.createInitial(segment));
     CompletableFuture<Optional<LoadLookup>> earlyLookup =
@@ -152,12 +152,24 @@ final class SegmentPublisher {
     Pointer pointer = startVersion > shared.getVersion() ? readPointer().getPointer() : shared;
     RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
     LoadLookup lookup =
-        (pointer.equals(expected) ? earlyLookup.join() : Optional.<LoadLookup>empty())
+        (continuesPointer(pointer, expected) ? earlyLookup.join() : Optional.<LoadLookup>empty())
+            .filter(early -> pointer.equals(expected) || isUnused(early, pointer))
             .orElseGet(() -> lookUpLoad(pointer, options.loadId()));
     if (pointer.getData() == null && !lookup.hasWon()) {
       throw Load.createMissingBaseError(segment);
     }
     return new PendingUpdate(pointer, startVersion, lookup, options);
+  }
+
+  /** Returns whether the short history of {@code pointer} has every version since {@code old}. */
+  private static boolean continuesPointer(Pointer pointer, Pointer old) {
+    return pointer.equals(old)
+        || (old.getVersion() > 0 && pointer.history().contains(old.history().getLast()));
+  }
+
+  private static boolean isUnused(LoadLookup lookup, Pointer pointer) {
+    return !lookup.hasWon()
+        && pointer.history().stream().noneMatch(record -> record.containsLoad(lookup.storedId()));
   }
 
   StartQuery.Result answerQuery(StartQuery query) {

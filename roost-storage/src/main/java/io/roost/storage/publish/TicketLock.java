@@ -58,6 +58,7 @@ final class TicketLock {
   private final String segment;
   private final String key;
 
+  private volatile @Nullable Long lastWaitNanos;
   private volatile @Nullable Commit lastCommit;
 
   /** The duration of the last lease, or 0 if it committed. */
@@ -76,24 +77,33 @@ final class TicketLock {
 
   /** Waits for the earlier tickets. The caller then publishes at most one version. */
   Lease acquireLease() {
-    return acquireLease(_ -> {});
+    return acquireLease(null, _ -> {});
   }
 
   /**
    * As above.
    *
+   * @param previous if it has the last ticket, the lock takes one write and no read
    * @param onIdleLock receives the unverified pointer if the lock has no holder at the first read
    */
-  Lease acquireLease(Consumer<Pointer> onIdleLock) {
+  Lease acquireLease(@Nullable CommittedBase previous, Consumer<Pointer> onIdleLock) {
     Lease lease = new Lease();
     try {
-      lease.awaitPredecessors(lease.takeTicket(onIdleLock));
+      if (previous == null || !lease.takeNextTicket(previous, onIdleLock)) {
+        lease.awaitPredecessors(lease.takeTicket(onIdleLock));
+      }
       lease.extendTimeout();
     } catch (RoostException failure) {
       LOGGER.debug("Publishing {} without its ticket lock: {}", segment, failure.getMessage());
     }
     lease.startMillis = environment.time().currentTimeMillis();
     return lease;
+  }
+
+  /** Returns whether a lease has waited for another holder within the last {@code duration}. */
+  boolean hasWaitedWithin(Duration duration) {
+    Long nanos = lastWaitNanos;
+    return nanos != null && getMillisSince(nanos) < duration.toMillis();
   }
 
   private long getMillisSince(long startNanos) {
@@ -124,8 +134,16 @@ final class TicketLock {
       return pointer;
     }
 
+    /** Returns the ETag of this lease's ticket if that is for {@code version}, and else null. */
+    @Nullable String getEtag(long version) {
+      return ticket.version() == version ? etag : null;
+    }
+
     /** Reports the load's result, which is an old version if its load id was repeated. */
     void recordResult(VersionRecord record) {
+      if (hasResult) {
+        return;
+      }
       hasResult = true;
       if (record.version() >= ticket.version()) {
         etag = null;
@@ -177,6 +195,29 @@ final class TicketLock {
       return extension.version() == pointer.getVersion() + 1 ? extension.timeoutMillis() : 0;
     }
 
+    /** Returns false if another process has taken a ticket since the one of {@code previous}. */
+    private boolean takeNextTicket(CommittedBase previous, Consumer<Pointer> onIdleLock) {
+      if (previous.ticketEtag == null) {
+        return false;
+      }
+      pointer = previous.pointer.getPointer();
+      onIdleLock.accept(pointer);
+      try {
+        writeTicket(pointer.getVersion() + 1, WriteCondition.ifMatch(previous.ticketEtag));
+        return true;
+      } catch (StoreException failure) {
+        if (!isLostRace(failure)) {
+          throw failure;
+        }
+        return false;
+      }
+    }
+
+    private static boolean isLostRace(StoreException failure) {
+      return failure.getKind() == StoreException.Kind.PRECONDITION_FAILED
+          || failure.getKind() == StoreException.Kind.CONFLICT;
+    }
+
     /** Returns the previous ticket. */
     private Ticket takeTicket(Consumer<Pointer> onIdleLock) {
       for (int attemptCount = 1; ; attemptCount++) {
@@ -195,10 +236,7 @@ final class TicketLock {
                   .orElse(WriteCondition.IF_ABSENT));
           return previous;
         } catch (StoreException failure) {
-          boolean isLostRace =
-              failure.getKind() == StoreException.Kind.PRECONDITION_FAILED
-                  || failure.getKind() == StoreException.Kind.CONFLICT;
-          if (!isLostRace || attemptCount == MAX_ATTEMPT_COUNT) {
+          if (!isLostRace(failure) || attemptCount == MAX_ATTEMPT_COUNT) {
             throw failure;
           }
         }
@@ -215,6 +253,7 @@ final class TicketLock {
       long progressNanos =
           last != null && isHandover ? last.nanoTime() : environment.time().nanoTime();
       while (pointer.getVersion() < ticket.version() - 1) {
+        lastWaitNanos = environment.time().nanoTime();
         long version = pointer.getVersion();
         long factor = Math.min(ticket.version() - 1 - version, MAX_TIMEOUT_FACTOR);
         long idleMillis = getMillisSince(progressNanos);

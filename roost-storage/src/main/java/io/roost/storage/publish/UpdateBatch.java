@@ -55,6 +55,11 @@ public final class UpdateBatch {
   private long noteBytes;
   private long idCount;
 
+  /** The base of the first attempt, or null. */
+  private @Nullable CommittedBase previous;
+
+  private Consumer<CommittedBase> onCommit = _ -> {};
+
   UpdateBatch(SegmentPublisher publisher, PendingUpdate first) {
     this.publisher = publisher;
     annotationLength = (long) first.options.notes().toString().length() + TokenNames.NOTE.length();
@@ -73,6 +78,18 @@ public final class UpdateBatch {
       appendUpdate(update);
     }
     return isAccepted;
+  }
+
+  /**
+   * Overlaps this batch with its neighbors in a stream. Call it before {@link #publishUpdates}.
+   *
+   * @param previous what the segment's previous batch in this process passed to its {@code
+   *     onCommit}, or null
+   * @param onCommit runs after each commit and before its announcement. It must not block.
+   */
+  public void setPipeline(@Nullable CommittedBase previous, Consumer<CommittedBase> onCommit) {
+    this.previous = previous;
+    this.onCommit = onCommit;
   }
 
   /**
@@ -116,12 +133,14 @@ public final class UpdateBatch {
     boolean needsObject =
         listPending().stream().anyMatch(update -> update.lookup.committed() == null);
     Map<PendingUpdate, BatchPlan.Refusal> refusals = Map.of();
-    try (LockedBase base = new LockedBase(publisher, needsObject)) {
+    try (LockedBase base = new LockedBase(publisher, needsObject, previous)) {
+      previous = null;
       base.readBase();
       beforeAttempt.run();
-      base.requireVersion(
-          updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow());
-      List<PendingUpdate> candidates = selectCandidates(base.getPointer());
+      base.requirePosition(
+          updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow(),
+          updates.stream().mapToLong(update -> update.startRevision).max().orElseThrow());
+      List<PendingUpdate> candidates = selectCandidates(base);
       if (candidates.size() == 1 && !candidates.getFirst().hasEvents()) {
         publishAlone(base, candidates.getFirst());
       } else if (!candidates.isEmpty()) {
@@ -144,7 +163,8 @@ public final class UpdateBatch {
   }
 
   /** Finds the repeats, fails what the base does not allow, and returns the other updates. */
-  private List<PendingUpdate> selectCandidates(Pointer pointer) {
+  private List<PendingUpdate> selectCandidates(LockedBase base) {
+    Pointer pointer = base.getPointer();
     List<PendingUpdate> pending = listPending();
     new LookupRefresher(publisher, pointer).refreshLookups(pending);
     repeats.clear();
@@ -155,6 +175,7 @@ public final class UpdateBatch {
     publisher.rules.checkUpdates(
         pointer,
         listUncommitted(),
+        base.getKnownUpdates(),
         (update, failure) -> update.result.completeExceptionally(failure));
     return listUncommitted();
   }
@@ -165,7 +186,7 @@ public final class UpdateBatch {
 
   /** Publishes a version with the load id of {@code update}. Returns false if that was refused. */
   private boolean publishAlone(LockedBase base, PendingUpdate update) {
-    Load load = base.createLoad(update.options.withStartVersion(null), update.lookup);
+    Load load = base.createUpdate(update.options.withStartVersion(null), update.lookup, onCommit);
     try {
       // The update compares the content itself, so a reused load id fails only its own request.
       acceptVersion(base, load.publishUpdate(update.getChange(), _ -> true));
@@ -246,7 +267,7 @@ public final class UpdateBatch {
             allOptions.stream().anyMatch(LoadOptions::overridePolicy),
             false,
             null);
-    return base.createLoad(options, publisher.lookUpLoad(base.getPointer(), null))
+    return base.createUpdate(options, publisher.lookUpLoad(base.getPointer(), null), onCommit)
         .publishCombined(
             sum,
             accepted.stream().map(PendingUpdate::formatEntry).collect(Collectors.joining()),
