@@ -1,5 +1,7 @@
 package io.roost.writer.service;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import io.roost.storage.publish.LoadDroppedException;
 
 /**
@@ -15,4 +17,10 @@ interface Caller {
 
   /** Throws if the caller has sent bytes after the end of the body. */
   void checkNoSurplus();
+
+  /** Returns a future that completes once one of the checks would throw. */
+  CompletableFuture<?> getInterruption();
+
+  /** Describes this writer's end of the connection. */
+  Optional<WriterEndpoint> describeEndpoint(String writerId);
 }

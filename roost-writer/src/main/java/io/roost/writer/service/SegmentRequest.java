@@ -37,8 +37,9 @@ record SegmentRequest(
     Caller caller,
     Principal principal,
     long arrivalNanos) {
-  private static final int MAX_SMALL_ADDITION_LENGTH = 16 << 10;
+  private static final int MAX_SMALL_UPDATE_LENGTH = 16 << 10;
   static final int MAX_JSON_LENGTH = 384 << 10;
+  static final int MAX_FORWARDED_LENGTH = 1 << 20;
 
   /** Throws {@code permission_denied} unless the token allows the route and the parameters. */
   void checkRights() {
@@ -69,14 +70,30 @@ record SegmentRequest(
   boolean isSmall() {
     return switch (route.kind()) {
       case SMALL -> true;
-      case UPLOAD -> isPlainAddition() && !getFlag("dry_run") && hasSmallBody();
-      case EVENTS -> hasSmallBody();
+      case UPLOAD, EVENTS -> isQueuedUpdate(MAX_SMALL_UPDATE_LENGTH);
       case OTHER -> false;
     };
   }
 
-  private boolean hasSmallBody() {
-    return HttpUtil.getContentLength(head, Long.MAX_VALUE) <= MAX_SMALL_ADDITION_LENGTH;
+  boolean isForwardable() {
+    return isQueuedUpdate(MAX_FORWARDED_LENGTH);
+  }
+
+  /** Returns whether the request may share a version, and has at most {@code maxLength} bytes. */
+  private boolean isQueuedUpdate(int maxLength) {
+    boolean isUpdate =
+        route.kind() == Route.Kind.UPLOAD
+            && (getMode().equals("add") || getMode().equals("remove"))
+            && parameters.getOptional("base") == null
+            && !getFlag("dry_run");
+    return (isUpdate || route.kind() == Route.Kind.EVENTS)
+        && HttpUtil.getContentLength(head, Long.MAX_VALUE) <= maxLength;
+  }
+
+  /** Returns the request with a copy of its body, which {@code digest} covers already. */
+  SegmentRequest withBody(InputStream content) {
+    return new SegmentRequest(
+        route, segment, resourceId, head, parameters, content, digest, caller, arrivalNanos);
   }
 
   @Nullable Instant getAsOf() {
@@ -118,7 +135,7 @@ record SegmentRequest(
     }
   }
 
-  private byte[] readBody(int maxLength) {
+  byte[] readBody(int maxLength) {
     byte[] content = SpooledBody.readBytes(body, maxLength + 1);
     if (content.length > maxLength) {
       throw Arguments.createError("The body has more than " + maxLength + " bytes");

@@ -53,6 +53,7 @@ final class WriterApi {
   private final AccessToken token;
   private final StoreIdentity storeIdentity;
   private final SegmentEndpoints endpoints;
+  private final UpdateRouter router;
   private final LoadAdmission admission;
   private final Maintenance maintenance;
   private final WriterMetrics metrics;
@@ -61,12 +62,14 @@ final class WriterApi {
       AccessToken token,
       StoreIdentity storeIdentity,
       SegmentEndpoints endpoints,
+      UpdateRouter router,
       LoadAdmission admission,
       Maintenance maintenance,
       WriterMetrics metrics) {
     this.token = token;
     this.storeIdentity = storeIdentity;
     this.endpoints = endpoints;
+    this.router = router;
     this.admission = admission;
     this.maintenance = maintenance;
     this.metrics = metrics;
@@ -125,7 +128,7 @@ final class WriterApi {
     admission.admitLoad(isSmall);
     VirtualThreads.startThread(() -> {
       try {
-        responder.accept(createResponse(() -> serveCall(call)));
+        responder.accept(createResponse(() -> router.serveRequest(call, WriterApi::serveCall)));
       } finally {
         admission.finishLoad(isSmall);
       }
@@ -156,7 +159,10 @@ final class WriterApi {
         if (storeIdentity.getIds().isEmpty()) {
           throw StoreIdentity.createPendingError();
         }
-        yield HttpResponses.createJson(json -> json.writeStringProperty("status", "ready"));
+        FullHttpResponse response =
+            HttpResponses.createJson(json -> json.writeStringProperty("status", "ready"));
+        response.headers().add(PeerWriter.WRITER_ID_HEADER, router.writerId);
+        yield response;
       }
       case "GET /metrics" -> {
         principal.checkMonitoring();

@@ -1,5 +1,10 @@
 package io.roost.writer.service;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +48,12 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private final WriterApi api;
   private final Duration readTimeout;
   private final RequestBody body;
+  private final CompletableFuture<Boolean> interruption = new CompletableFuture<>();
+
+  // A closed channel has neither.
+  private final InetSocketAddress localAddress;
+  private final @Nullable SslHandler tls;
+
   private ScheduledFuture<?> closeTimer;
   private boolean hasRequest;
   private boolean isContinueExpected;
@@ -54,6 +65,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
 
   WriterConnection(Channel channel, WriterApi api, Duration readTimeout) {
     this.channel = channel;
+    this.localAddress = (InetSocketAddress) channel.localAddress();
+    this.tls = channel.pipeline().get(SslHandler.class);
     this.api = api;
     this.readTimeout = readTimeout;
     this.body = new RequestBody(() -> runIfOpen(this::requestBytes), readTimeout);
@@ -129,6 +142,16 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     dropLoadIf(() -> hasSurplus, SURPLUS_REASON);
   }
 
+  @Override
+  public CompletableFuture<?> getInterruption() {
+    return interruption;
+  }
+
+  @Override
+  public Optional<WriterEndpoint> describeEndpoint(String writerId) {
+    return WriterEndpoint.describeConnection(writerId, localAddress, tls);
+  }
+
   /**
    * Waits for the event loop, which may not have read the socket yet if this process was paused.
    */
@@ -180,6 +203,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     }
     isInputFinished = true;
     isCallerGone = true;
+    interruption.complete(true);
     closeIfFinished();
   }
 
@@ -194,6 +218,7 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
     isPipelined |= REQUEST_LINE.matcher(text).lookingAt();
     if (!text.isEmpty() && !isPipelined) {
       hasSurplus = true;
+      interruption.complete(true);
       body.abortUpload(SURPLUS_REASON);
     }
   }

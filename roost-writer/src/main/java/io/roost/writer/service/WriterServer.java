@@ -38,6 +38,7 @@ public final class WriterServer implements AutoCloseable {
   private final LoadAdmission admission;
   private final WriterMetrics metrics;
   private final Maintenance maintenance;
+  private final UpdateRouter router;
   private final StoreIdentity storeIdentity;
   private final WriterApi api;
   private final EventLoopGroup eventLoops;
@@ -66,6 +67,7 @@ public final class WriterServer implements AutoCloseable {
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, publisher, metrics);
+    router = new UpdateRouter(loadStore, publisher, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
     api =
@@ -73,6 +75,7 @@ public final class WriterServer implements AutoCloseable {
             settings.token(),
             storeIdentity,
             new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
+            router,
             admission,
             maintenance,
             metrics);
@@ -154,6 +157,7 @@ public final class WriterServer implements AutoCloseable {
   @Override
   public void close() {
     maintenance.close();
+    router.close();
     storeIdentity.close();
     eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();

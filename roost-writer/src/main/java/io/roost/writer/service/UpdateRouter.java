@@ -1,0 +1,219 @@
+package io.roost.writer.service;
+
+import io.roost.storage.store.StoredObject;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
+import io.roost.storage.VirtualThreads;
+import io.roost.storage.publish.OutcomeUnknownException;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Forwards the updates of a contended segment to one writer, its leader. Blocking and thread-safe.
+ *
+ * <p>Writers that take turns make an update wait for a version of each. So a writer that has waited
+ * for another reads the segment's leader from the store, and names itself unless that one is ready.
+ *
+ * <p>The leader is only a hint. A forwarder is a proxy that retries on itself, and every copy of a
+ * request has the same load id or event times. A forwarded request is never forwarded again. See
+ * journal/hot-list-pipeline.md.
+ */
+final class UpdateRouter implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UpdateRouter.class);
+  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  /** A route ends after this time without contention or a forwarded request. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  final String writerId = UUID.randomUUID().toString();
+
+  private final ObjectStore store;
+  private final Publisher publisher;
+  private final WriterMetrics metrics;
+  private final Map<String, SegmentRoute> routes = new ConcurrentHashMap<>();
+  private volatile boolean isClosed;
+
+  UpdateRouter(ObjectStore store, Publisher publisher, WriterMetrics metrics) {
+    this.store = store;
+    this.publisher = publisher;
+    this.metrics = metrics;
+  }
+
+  static String getLeaderKey(String segment) {
+    return "catalog/leaders/" + segment;
+  }
+
+  /** Serves {@code request} on its segment's leader, or with {@code localHandler}. */
+  FullHttpResponse serveRequest(
+      SegmentRequest request, Function<SegmentRequest, FullHttpResponse> localHandler) {
+    String receiverId = request.head().headers().get(PeerWriter.WRITER_ID_HEADER);
+    if (receiverId != null && !receiverId.equals(writerId)) {
+      throw new RoostException(
+          ErrorCode.OVERLOADED, PeerWriter.WRITER_ID_HEADER + " names another writer");
+    }
+    if (!request.isForwardable()) {
+      return localHandler.apply(request);
+    }
+    SegmentRoute route = routes.get(request.segment());
+    PeerWriter leader = route == null ? null : route.leader;
+    if (route != null && leader != null && receiverId == null) {
+      route.lastUseNanos = System.nanoTime();
+      return forwardRequest(leader, request, localHandler);
+    }
+    FullHttpResponse response = localHandler.apply(request);
+    if (route == null && publisher.wasContendedWithin(request.segment(), IDLE_TIMEOUT)) {
+      request
+          .caller()
+          .describeEndpoint(writerId)
+          .ifPresent(self -> startRoute(new SegmentRoute(request.segment(), self)));
+    }
+    return response;
+  }
+
+  private void startRoute(SegmentRoute route) {
+    if (routes.putIfAbsent(route.segment, route) == null) {
+      VirtualThreads.startThread(route::followLeader);
+    }
+  }
+
+  private FullHttpResponse forwardRequest(
+      PeerWriter leader,
+      SegmentRequest request,
+      Function<SegmentRequest, FullHttpResponse> localHandler) {
+    byte[] body = request.readBody(SegmentRequest.MAX_FORWARDED_LENGTH);
+    SegmentRequest copy = request.withBody(new ByteArrayInputStream(body));
+    metrics.forwardedUpdates.inc();
+    try {
+      return leader.forwardRequest(request, body).orElseGet(() -> localHandler.apply(copy));
+    } catch (PeerWriter.UnknownOutcomeException unknown) {
+      try {
+        return localHandler.apply(copy);
+      } catch (RoostException failure) {
+        // A conflict is final for every attempt. After other errors the leader may still commit.
+        if (failure instanceof OutcomeUnknownException || failure.getCode() == ErrorCode.CONFLICT) {
+          throw failure;
+        }
+        throw new RoostException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The update was forwarded to the writer at %s (%s), which may publish it; repeat the request. This writer's attempt failed: %s"
+                .formatted(leader.endpoint.address(), unknown.getMessage(), failure.getMessage()),
+            failure);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  /** One thread writes {@code leader}. */
+  private final class SegmentRoute {
+    private final String segment;
+    private final WriterEndpoint self;
+
+    /** Null unless another writer leads, and was ready at the last refresh. */
+    private volatile @Nullable PeerWriter leader;
+
+    private volatile long lastUseNanos = System.nanoTime();
+
+    private @Nullable String hintEtag;
+    private long hintChangeNanos = System.nanoTime();
+
+    /** Whether the last read saw a write. A copied hint names a writer of another store. */
+    private boolean hasHintChanged;
+
+    SegmentRoute(String segment, WriterEndpoint self) {
+      this.segment = segment;
+      this.self = self;
+    }
+
+    void followLeader() {
+      try {
+        while (!isClosed && isInUse()) {
+          refreshLeader();
+          Thread.sleep(REFRESH_INTERVAL);
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      } finally {
+        setLeader(null);
+        routes.remove(segment);
+      }
+    }
+
+    private boolean isInUse() {
+      PeerWriter current = leader;
+      return (current != null && current.hasActiveRequests())
+          || System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos()
+          || publisher.wasContendedWithin(segment, IDLE_TIMEOUT);
+    }
+
+    private void refreshLeader() throws InterruptedException {
+      PeerWriter current = leader;
+      WriterEndpoint named = current == null ? self : current.endpoint;
+      try {
+        named = readLeader();
+      } catch (StoreException failure) {
+        LOGGER.debug("Cannot read the leader of {}: {}", segment, failure.getMessage());
+      }
+      if (current != null && current.endpoint.equals(named) && current.checkReadiness()) {
+        return;
+      }
+      setLeader(null);
+      // A token that arrived over TLS never leaves without it.
+      if (!named.writerId().equals(writerId) && named.usesTls() == self.usesTls()) {
+        var peer = new PeerWriter(named);
+        boolean isReady = peer.checkReadiness();
+        if (isReady && hasHintChanged) {
+          setLeader(peer);
+          return;
+        }
+        peer.close();
+        if (isReady && System.nanoTime() - hintChangeNanos < IDLE_TIMEOUT.toNanos() / 2) {
+          return;
+        }
+      }
+      try {
+        store.put(getLeaderKey(segment), self.encode(), WriteCondition.NONE);
+      } catch (StoreException failure) {
+        LOGGER.debug("Cannot write the leader of {}: {}", segment, failure.getMessage());
+      }
+    }
+
+    /** Returns {@code self} if the hint is missing or malformed. */
+    private WriterEndpoint readLeader() {
+      Optional<StoredObject> hint = store.get(getLeaderKey(segment));
+      String etag = hint.map(StoredObject::etag).orElse("");
+      hasHintChanged = hintEtag != null && !hintEtag.equals(etag);
+      hintChangeNanos = hasHintChanged ? System.nanoTime() : hintChangeNanos;
+      hintEtag = etag;
+      return hint.flatMap(object -> WriterEndpoint.decode(object.content())).orElse(self);
+    }
+
+    private void setLeader(@Nullable PeerWriter next) {
+      PeerWriter previous = leader;
+      leader = next;
+      if (previous != null && !previous.equals(next)) {
+        LOGGER.info("Stopped forwarding updates of {} to {}", segment, previous.endpoint.address());
+        previous.close();
+      }
+      if (next != null && !next.equals(previous)) {
+        LOGGER.info("Forwarding updates of {} to {}", segment, next.endpoint.address());
+      }
+    }
+  }
+}
