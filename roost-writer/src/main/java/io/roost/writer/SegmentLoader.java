@@ -162,11 +162,8 @@ public final class SegmentLoader {
       return publishSegment(request);
     }
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
-      LoadOptions options =
-          change.removed() == null || request.asOf() != null
-              ? request.options()
-              : publisher.startLoad(request.segment(), request.options());
-      PendingUpdate update = publisher.beginUpdate(request.segment(), options);
+      boolean isRemoval = change.removed() != null && request.asOf() == null;
+      PendingUpdate update = publisher.beginUpdate(request.segment(), request.options(), isRemoval);
       UpdateInput input = readUpdate(change, request.asOf(), observeRead(reservation));
       checkRowCount(request, input.rowCount());
       return queueUpdate(update, input.update(), reservation);

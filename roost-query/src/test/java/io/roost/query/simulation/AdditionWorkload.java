@@ -1,5 +1,6 @@
 package io.roost.query.simulation;
 
+import io.roost.storage.publish.CommittedBase;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -37,7 +38,13 @@ final class AdditionWorkload {
     this.eventCounter = eventCounter;
   }
 
-  void publishBatch(Publisher publisher, String segment) {
+  /**
+   * Publishes one batch.
+   *
+   * @param bases by segment, the last commit of {@code publisher}. A writer uses one within
+   *     milliseconds, but here it may be minutes old.
+   */
+  void publishBatch(Publisher publisher, String segment, Map<String, CommittedBase> bases) {
     Map<PendingUpdate, Integer> ids = new LinkedHashMap<>();
     List<Integer> sharedIds = sharedIdsBySegment.computeIfAbsent(segment, _ -> new ArrayList<>());
     Supplier<PendingUpdate> factory =
@@ -50,12 +57,14 @@ final class AdditionWorkload {
               LoadOptions.DEFAULT
                   .withLoadId("add-" + id)
                   .withStartVersion(checker.wasDamaged(segment) ? null : startVersion);
-          PendingUpdate addition = publisher.beginUpdate(segment, options);
+          PendingUpdate addition = publisher.beginUpdate(segment, options, hasRemoval(id));
           addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(id - 1) : null));
           ids.put(addition, id);
           return addition;
         };
     UpdateBatch batch = publisher.createBatch(factory.get());
+    CommittedBase base = bases.remove(segment);
+    batch.setPipeline(base, next -> bases.put(segment, next));
     var attemptCount = new AtomicInteger();
     batch.publishUpdates(() -> {
       if (attemptCount.incrementAndGet() > 1) {
@@ -68,6 +77,10 @@ final class AdditionWorkload {
         }
       }
     });
+    if (base != null) {
+      eventCounter.accept(
+          attemptCount.get() == 1 ? "pipelined_batch" : "pipelined_batch_outdated_or_failed");
+    }
     ids.forEach((addition, id) -> checkResult(addition, id, sharedIds.contains(id)));
   }
 

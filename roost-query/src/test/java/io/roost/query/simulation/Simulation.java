@@ -1,5 +1,6 @@
 package io.roost.query.simulation;
 
+import io.roost.storage.publish.CommittedBase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -208,9 +209,10 @@ final class Simulation {
 
   private Runnable createAdditionProcess() {
     Publisher publisher = new Publisher(connectStore(true), createEnvironment());
+    Map<String, CommittedBase> bases = new TreeMap<>();
     return () ->
         repeatAction(
-            2, () -> runFallibleStep(() -> additions.publishBatch(publisher, drawSegment())));
+            2, () -> runFallibleStep(() -> additions.publishBatch(publisher, drawSegment(), bases)));
   }
 
   private Runnable createCollectorProcess() {

@@ -42,6 +42,8 @@ class StorageSimulationTest {
               "addition_repeated_from_index",
               "addition_outcome_unknown",
               "addition_segment_not_found",
+              "pipelined_batch",
+              "pipelined_batch_outdated_or_failed",
               "query_resolved",
               "announce_pointer",
               "rebuild_catalog",

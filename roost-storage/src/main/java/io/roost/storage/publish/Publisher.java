@@ -94,13 +94,18 @@ public final class Publisher implements AutoCloseable {
    * so that it fails after a deletion meanwhile, or after an addition of an id that it removes.
    */
   public PendingUpdate beginUpdate(String segment, LoadOptions options) {
+    return beginUpdate(segment, options, false);
+  }
+
+  /** As above. With {@code isRemoval}, it includes {@link #startLoad} at no further read. */
+  public PendingUpdate beginUpdate(String segment, LoadOptions options, boolean isRemoval) {
     if (options.baseVersion() != null) {
       throw Arguments.createError(
           "baseVersion is "
               + options.baseVersion()
               + ", but beginUpdate takes none; use beginLoad");
     }
-    return getSegment(segment).beginUpdate(options);
+    return getSegment(segment).beginUpdate(options, isRemoval);
   }
 
   /**

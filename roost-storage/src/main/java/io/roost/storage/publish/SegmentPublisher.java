@@ -113,15 +113,16 @@ final class SegmentPublisher {
   LoadOptions startLoad(LoadOptions options) {
     long readStartNanos = getNanoTime();
     timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
-    if (!options.needsStart()) {
-      return options;
-    }
-    // Without earlier observations, a wait for a lost response would cause a conflict.
-    Pointer pointer =
-        timeline.followsCatalog()
-            ? readStartPointer()
-            : environment.callHedged(HEDGE_DELAY, this::readStartPointer);
-    return starts.fixStart(options, pointer, readStartNanos);
+    return options.needsStart()
+        ? starts.fixStart(options, readPointerToFixStart(), readStartNanos)
+        : options;
+  }
+
+  /** Without earlier observations, a wait for a lost response would cause a conflict. */
+  private Pointer readPointerToFixStart() {
+    return timeline.followsCatalog()
+        ? readStartPointer()
+        : environment.callHedged(HEDGE_DELAY, this::readStartPointer);
   }
 
   Load beginLoad(LoadOptions requested) {
@@ -131,18 +132,23 @@ final class SegmentPublisher {
     return new Load(this, observed, options, lookUpStartedLoad(observed.getPointer(), options));
   }
 
-  PendingUpdate beginUpdate(LoadOptions options) {
-    options.checkUpdateOptions();
-    long arrivalNanos = options.resolveOrigin(getNanoTime()).arrivalNanos();
+  /** With {@code isRemoval}, this includes {@link #startLoad}, on the same read of the pointer. */
+  PendingUpdate beginUpdate(LoadOptions requested, boolean isRemoval) {
+    requested.checkUpdateOptions();
+    long readStartNanos = getNanoTime();
+    long arrivalNanos = requested.resolveOrigin(readStartNanos).arrivalNanos();
     timeline.recordArrival(segment, arrivalNanos);
     // The pointer has usually changed little since it was last seen, so the look-up starts early.
     Pointer expected =
         Objects.requireNonNullElseGet(latestPointer.get(), () -> Pointer.createInitial(segment));
     CompletableFuture<Optional<LoadLookup>> earlyLookup =
         CompletableFuture.supplyAsync(
-                () -> Optional.of(lookUpLoad(expected, options.loadId())), environment.executor())
+                () -> Optional.of(lookUpLoad(expected, requested.loadId())), environment.executor())
             .exceptionally(_ -> Optional.empty());
-    Pointer shared = readStartPointer();
+    boolean fixesStart = isRemoval && requested.needsStart();
+    Pointer shared = fixesStart ? readPointerToFixStart() : readStartPointer();
+    LoadOptions options =
+        fixesStart ? starts.fixStart(requested, shared, readStartNanos) : requested;
     Long startVersion = options.startVersion();
     if (startVersion == null) {
       var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true, null);

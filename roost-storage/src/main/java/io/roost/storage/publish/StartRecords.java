@@ -1,5 +1,6 @@
 package io.roost.storage.publish;
 
+import org.jspecify.annotations.Nullable;
 import io.roost.storage.Backoff;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.StartRecord;
@@ -20,21 +21,32 @@ final class StartRecords {
     this.publisher = publisher;
   }
 
-  /** Returns the start of {@code loadId}. If it has none, this records {@code version}. */
-  long resolveStart(String loadId, long version, boolean isDryRun, Runnable beforeWrite) {
+  /**
+   * Returns the start of {@code loadId}. If it has none, this records {@code version}.
+   *
+   * @param beforeWrite checks {@code version}, or is null if that is valid
+   */
+  long resolveStart(String loadId, long version, boolean isDryRun, @Nullable Runnable beforeWrite) {
     OptionalLong generated = GeneratedLoadIds.findStartVersion(loadId);
     if (generated.isPresent()) {
       return generated.getAsLong();
     }
     String key = StartRecord.getKey(publisher.segment, loadId);
+    byte[] content = StartRecord.encodeVersion(key, version);
+    // Most load ids are new.
+    if (beforeWrite == null
+        && !isDryRun
+        && publisher.store.tryPut(
+            key, content, WriteCondition.IF_ABSENT, publisher.environment.createRetrier())) {
+      return version;
+    }
     return Backoff.retryConditionalWrite(
         publisher.environment,
         () -> {
           Optional<Long> stored = readRecord(key);
           if (stored.isEmpty() && !isDryRun) {
-            beforeWrite.run();
-            publisher.store.put(
-                key, StartRecord.encodeVersion(key, version), WriteCondition.IF_ABSENT);
+            Optional.ofNullable(beforeWrite).ifPresent(Runnable::run);
+            publisher.store.put(key, content, WriteCondition.IF_ABSENT);
           }
           return stored.orElse(version);
         });

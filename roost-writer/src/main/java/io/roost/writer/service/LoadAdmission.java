@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /** Limits concurrent loads, and refuses new ones during a drain. Thread-safe. */
 final class LoadAdmission {
   /**
-   * Small additions and version reads have their own limit, because hundreds wait for each version
+   * Small updates and version reads have their own limit, because hundreds wait for each version
    * of a busy segment.
    */
   static final int MAX_SMALL_ADDITION_COUNT = 4096;
@@ -35,7 +35,7 @@ final class LoadAdmission {
     checkNotDraining();
     if (isSmall) {
       if (smallCount == MAX_SMALL_ADDITION_COUNT) {
-        throw createRefusal("The writer is at its limit of " + smallCount + " waiting additions");
+        throw createRefusal("The writer is at its limit of " + smallCount + " waiting updates");
       }
       smallCount++;
     } else if (activeCount - smallCount == maxLoadCount) {

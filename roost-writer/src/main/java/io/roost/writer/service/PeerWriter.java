@@ -1,5 +1,7 @@
 package io.roost.writer.service;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +21,7 @@ final class PeerWriter implements AutoCloseable {
   /** In a forwarded request, its receiver. In the response of {@code /readyz}, its sender. */
   static final String WRITER_ID_HEADER = "Roost-Writer-Id";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerWriter.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   private static final List<String> FORWARDED_HEADERS =
@@ -60,7 +63,8 @@ final class PeerWriter implements AutoCloseable {
               HttpResponse.BodyHandlers.discarding());
       return response.statusCode() == HttpResponseStatus.OK.code()
           && response.headers().allValues(WRITER_ID_HEADER).contains(endpoint.writerId());
-    } catch (IOException | IllegalArgumentException _) {
+    } catch (IOException | IllegalArgumentException failure) {
+      LOGGER.debug("Cannot reach the writer at {}: {}", endpoint.address(), failure.toString());
       return false;
     }
   }

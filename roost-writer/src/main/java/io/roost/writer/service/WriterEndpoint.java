@@ -1,18 +1,16 @@
 package io.roost.writer.service;
 
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
-import java.security.cert.Certificate;
 import java.util.UUID;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.security.GeneralSecurityException;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,16 +33,7 @@ record WriterEndpoint(String writerId, String address, String fingerprint) {
     return tls == null
         ? Optional.of(new WriterEndpoint(writerId, address, ""))
         : Optional.ofNullable(tls.engine().getSession().getLocalCertificates())
-            .map(chain -> new WriterEndpoint(writerId, address, computeFingerprint(chain[0])));
-  }
-
-  private static String computeFingerprint(Certificate certificate) {
-    try {
-      return HexFormat.of()
-          .formatHex(BodyDigests.createDigest("SHA-256").digest(certificate.getEncoded()));
-    } catch (GeneralSecurityException failure) {
-      throw new IllegalStateException("cannot encode the TLS certificate", failure);
-    }
+            .map(chain -> new WriterEndpoint(writerId, address, FingerprintTrustManager.computeFingerprint(chain[0])));
   }
 
   /** Returns empty unless {@code content} is a result of {@link #encode}. */
@@ -75,10 +64,9 @@ record WriterEndpoint(String writerId, String address, String fingerprint) {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
     if (usesTls()) {
-      var trust = FingerprintTrustManagerFactory.builder("SHA-256").fingerprints(fingerprint);
       try {
         SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.build().getTrustManagers(), null);
+        context.init(null, new TrustManager[] {new FingerprintTrustManager(fingerprint)}, null);
         builder.sslContext(context);
       } catch (GeneralSecurityException failure) {
         throw new IllegalStateException("cannot create a TLS context", failure);
