@@ -1,11 +1,11 @@
 package io.roost.bitmap;
 
-import java.nio.ByteBuffer;
-import java.io.OutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /** A whole segment object in memory, with every byte verified. Thread-safe. */
 public final class SegmentObject implements IdSet {

@@ -1,17 +1,14 @@
 package io.roost.writer;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Collections;
-import io.roost.storage.publish.CommittedBase;
-import static java.util.Objects.requireNonNull;
-
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.CommittedBase;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.UpdateBatch;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -19,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.roost.query.simulation;
 
-import io.roost.storage.publish.CommittedBase;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.CommittedBase;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;

@@ -1,6 +1,5 @@
 package io.roost.query.simulation;
 
-import io.roost.storage.publish.CommittedBase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +24,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.CommittedBase;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.OutcomeUnknownException;
 import io.roost.storage.publish.Publisher;
@@ -212,7 +212,8 @@ final class Simulation {
     Map<String, CommittedBase> bases = new TreeMap<>();
     return () ->
         repeatAction(
-            2, () -> runFallibleStep(() -> additions.publishBatch(publisher, drawSegment(), bases)));
+            2,
+            () -> runFallibleStep(() -> additions.publishBatch(publisher, drawSegment(), bases)));
   }
 
   private Runnable createCollectorProcess() {

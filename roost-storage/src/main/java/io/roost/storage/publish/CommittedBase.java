@@ -1,8 +1,5 @@
 package io.roost.storage.publish;
 
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.SegmentObject;
@@ -10,6 +7,9 @@ import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.UpdateIds;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

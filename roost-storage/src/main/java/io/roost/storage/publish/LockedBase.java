@@ -1,7 +1,5 @@
 package io.roost.storage.publish;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.bitmap.SegmentObject;
@@ -13,9 +11,11 @@ import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A segment's current version, read under its {@link TicketLock}. Not thread-safe. */
@@ -58,7 +58,8 @@ final class LockedBase implements AutoCloseable {
         publisher.lock.acquireLease(
             previous,
             pointer ->
-                earlyDownload = earlyDownload.thenRunAsync(() -> prefetchObject(pointer), executor));
+                earlyDownload =
+                    earlyDownload.thenRunAsync(() -> prefetchObject(pointer), executor));
   }
 
   /** Verifies the pointer. With {@code needsObject}, it downloads the version meanwhile. */

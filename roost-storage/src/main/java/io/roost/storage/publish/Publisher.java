@@ -1,7 +1,5 @@
 package io.roost.storage.publish;
 
-import java.time.Duration;
-import java.util.Map;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
@@ -18,8 +16,10 @@ import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;

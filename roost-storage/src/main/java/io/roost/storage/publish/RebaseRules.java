@@ -1,9 +1,9 @@
 package io.roost.storage.publish;
 
-import io.roost.storage.SegmentVersion;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionKind;

@@ -1,12 +1,12 @@
 package io.roost.storage.publish;
 
-import org.jspecify.annotations.Nullable;
 import io.roost.storage.Backoff;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.store.WriteCondition;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives every attempt of a load id, in any process, the first one's start. Thread-safe.

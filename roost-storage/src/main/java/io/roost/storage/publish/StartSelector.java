@@ -104,8 +104,7 @@ final class StartSelector {
         () ->
             RebaseRules.checkVersionExists(
                 publisher.readPointer().getPointer(), "start_version", version);
-    long recorded =
-        records.resolveStart(loadId, version, isDryRun, isKnownVersion ? null : check);
+    long recorded = records.resolveStart(loadId, version, isDryRun, isKnownVersion ? null : check);
     // A backup may hold the start record of a version that it lacks.
     return recorded > pointer.getVersion()
             && recorded > publisher.readPointer().getPointer().getVersion()

@@ -1,8 +1,8 @@
 package io.roost.writer.service;
 
+import io.roost.storage.publish.LoadDroppedException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import io.roost.storage.publish.LoadDroppedException;
 
 /**
  * The sender of one request. Thread-safe. The checks wait for the event loop, and throw a {@link

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 /** Limits concurrent loads, and refuses new ones during a drain. Thread-safe. */
 final class LoadAdmission {
   /**
-   * Small updates and version reads have their own limit, because hundreds wait for each version
-   * of a busy segment.
+   * Small updates and version reads have their own limit, because hundreds wait for each version of
+   * a busy segment.
    */
   static final int MAX_SMALL_ADDITION_COUNT = 4096;
 

@@ -1,7 +1,5 @@
 package io.roost.writer.service;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The client of another writer. Blocking and thread-safe. */
 final class PeerWriter implements AutoCloseable {

@@ -93,7 +93,16 @@ record SegmentRequest(
   /** Returns the request with a copy of its body, which {@code digest} covers already. */
   SegmentRequest withBody(InputStream content) {
     return new SegmentRequest(
-        route, segment, resourceId, head, parameters, content, digest, caller, principal, arrivalNanos);
+        route,
+        segment,
+        resourceId,
+        head,
+        parameters,
+        content,
+        digest,
+        caller,
+        principal,
+        arrivalNanos);
   }
 
   @Nullable Instant getAsOf() {

@@ -1,6 +1,5 @@
 package io.roost.writer.service;
 
-import io.roost.storage.store.StoredObject;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -9,6 +8,7 @@ import io.roost.storage.publish.OutcomeUnknownException;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.io.ByteArrayInputStream;
 import java.time.Duration;

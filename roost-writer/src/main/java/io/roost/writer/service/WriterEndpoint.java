@@ -1,8 +1,5 @@
 package io.roost.writer.service;
 
-import javax.net.ssl.TrustManager;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.handler.ssl.SslHandler;
@@ -12,9 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a client has reached a writer process, and so where another writer may reach it.
@@ -33,7 +33,9 @@ record WriterEndpoint(String writerId, String address, String fingerprint) {
     return tls == null
         ? Optional.of(new WriterEndpoint(writerId, address, ""))
         : Optional.ofNullable(tls.engine().getSession().getLocalCertificates())
-            .map(chain -> new WriterEndpoint(writerId, address, FingerprintTrustManager.computeFingerprint(chain[0])));
+            .map(chain ->
+                new WriterEndpoint(
+                    writerId, address, FingerprintTrustManager.computeFingerprint(chain[0])));
   }
 
   /** Returns empty unless {@code content} is a result of {@link #encode}. */
@@ -45,7 +47,8 @@ record WriterEndpoint(String writerId, String address, String fingerprint) {
 
   /** Ends with a nonce, so that each write has a new ETag. */
   byte[] encode() {
-    return String.join(" ", writerId, address, fingerprint, UUID.randomUUID().toString()).getBytes(US_ASCII);
+    return String.join(" ", writerId, address, fingerprint, UUID.randomUUID().toString())
+        .getBytes(US_ASCII);
   }
 
   boolean usesTls() {

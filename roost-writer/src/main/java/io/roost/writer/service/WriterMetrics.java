@@ -27,7 +27,8 @@ final class WriterMetrics {
   final Counter errors = registerCounter("errors", "Refused and failed requests", "code");
   final Counter rows = registerCounter("rows", "Input rows read");
   final Counter forwardedUpdates =
-      registerCounter("forwarded_updates", "Updates sent on to the writer that leads their segment");
+      registerCounter(
+          "forwarded_updates", "Updates sent on to the writer that leads their segment");
   final Counter collections = registerCounter("collections", "Garbage collections that ended");
   final Counter collectionFailures =
       registerCounter("collection_failures", "Collections with at least one problem");

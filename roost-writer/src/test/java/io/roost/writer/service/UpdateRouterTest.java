@@ -167,7 +167,8 @@ class UpdateRouterTest {
     WriterEndpoint named = readLeader(store).orElseThrow();
 
     try (var intact = new PeerWriter(named);
-        var otherId = new PeerWriter(new WriterEndpoint("1", named.address(), named.fingerprint()));
+        var otherId =
+            new PeerWriter(new WriterEndpoint("1", named.address(), named.fingerprint()));
         var otherCertificate =
             new PeerWriter(new WriterEndpoint(named.writerId(), named.address(), "0".repeat(64)))) {
       while (!intact.checkReadiness()) {
