@@ -162,7 +162,8 @@ public final class ReaderServer implements AutoCloseable {
                 disk.wrapSource(new StorePageSource(fetcher), /* writesThrough= */ false),
                 allocator,
                 memory.fetchBytes(),
-                pointerStore),
+                pointerStore,
+                fetcher::isStalled),
             fleet::getAssignment,
             peerConnections,
             settings.peerOptions());
@@ -206,7 +207,7 @@ public final class ReaderServer implements AutoCloseable {
     cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
-    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections);
+    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections, fetcher::isStalled);
     // Prepared expressions get the other half.
     long checkBytes = memory.getCheckHeapBytes() / 2;
     var admission =

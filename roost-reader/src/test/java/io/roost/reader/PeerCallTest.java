@@ -55,7 +55,7 @@ class PeerCallTest {
   private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("test", 1);
   private final ConnectionPool pool =
       new ConnectionPool(eventLoops, new ConnectionOptions("", null));
-  private final Peers peers = new Peers(self, () -> assignment, pool);
+  private final Peers peers = new Peers(self, () -> assignment, pool, () -> false);
 
   private final RequestContext context =
       RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.CHECK);

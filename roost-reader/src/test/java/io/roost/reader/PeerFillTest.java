@@ -109,6 +109,9 @@ final class PeerFillTest {
         storeAvailability.complete(true);
       }
       assertThat(fills.getStatistics().failureCount()).isPositive();
+      assertThat(caller.getStatistics().checks().peerFailureCount())
+          .as("the forwarded check is hedged before the peer's store timeout")
+          .isZero();
     }
   }
 

@@ -23,6 +23,7 @@ final class Call<T>
   long startNanos;
   CheckWindow.State windowState = CheckWindow.State.ABSENT;
   boolean isCancelled;
+  boolean isStallReported;
 
   // The links of PendingCalls.
   @Nullable Call<?> olderUnreported;

@@ -50,13 +50,17 @@ final class CheckWindow {
     return load;
   }
 
+  boolean isFull() {
+    return sentLoad >= MAX_SENT_LOAD;
+  }
+
   /** Returns whether {@code check} may be sent now. Otherwise it is held. */
   boolean add(Call<?> check, long nowNanos) {
     check.startNanos = nowNanos;
     recentChecks.add(check);
     checkCount++;
     load += getLoad(check);
-    if (sentLoad < MAX_SENT_LOAD) {
+    if (!isFull()) {
       markSent(check);
       return true;
     }
@@ -87,7 +91,7 @@ final class CheckWindow {
 
   /** Returns a held check that the caller must now send, or null. */
   @Nullable Call<?> pollSendable(long nowNanos) {
-    while (sentLoad < MAX_SENT_LOAD && !heldChecks.isEmpty()) {
+    while (!isFull() && !heldChecks.isEmpty()) {
       Call<?> oldest = heldChecks.getFirst();
       boolean isOverloaded = nowNanos - oldest.startNanos > oldest.deadlineNanos - nowNanos;
       Call<?> check = isOverloaded ? heldChecks.removeLast() : heldChecks.removeFirst();

@@ -139,6 +139,11 @@ final class MergedChecks<T> implements CallListener<Reply<byte[]>> {
   }
 
   @Override
+  public void onStoreStalled() {
+    notifyAttempts(CallListener::onStoreStalled);
+  }
+
+  @Override
   public boolean onUnresponsive() {
     boolean isHandled = true;
     for (int i = 0; i < checks.size(); i++) {

@@ -133,6 +133,16 @@ final class PendingCalls {
     }
   }
 
+  /** Tells each call that the reader has begun, once, that its store reads are stalled. */
+  void reportStoreStall() {
+    for (Call<?> call = newestUnreported; call != null; call = call.olderUnreported) {
+      if (!call.isStallReported && call.windowState == CheckWindow.State.ABSENT) {
+        call.isStallReported = true;
+        call.listener.onStoreStalled();
+      }
+    }
+  }
+
   private boolean reportToCall(Call<?> call) {
     boolean isAccepted = call.listener.onUnresponsive();
     if (!isAccepted) {

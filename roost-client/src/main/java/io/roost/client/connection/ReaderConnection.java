@@ -56,6 +56,7 @@ final class ReaderConnection {
   private long idleStartNanos;
 
   private long nextReportNanos = System.nanoTime();
+  private long nextStallReportNanos = nextReportNanos;
   private boolean isEstablished;
   private long establishedNanos;
 
@@ -213,6 +214,17 @@ final class ReaderConnection {
       } else {
         fail(createError(mismatch));
       }
+    }
+    if (Frames.isStoreStalled(input, frameOffset)) {
+      reportStoreStall();
+    }
+  }
+
+  /** A report visits all calls. Without held ones, the reader's admission bounds their number. */
+  private void reportStoreStall() {
+    if (idleStartNanos - nextStallReportNanos >= 0 && !window.isFull()) {
+      nextStallReportNanos = idleStartNanos + FleetLatency.MIN_READ_IDLE_TIMEOUT_NANOS / 4;
+      pendingCalls.reportStoreStall();
     }
   }
 

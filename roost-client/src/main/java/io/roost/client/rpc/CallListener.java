@@ -18,6 +18,9 @@ public interface CallListener<R> {
   /** Reports that a check was neither answered nor acknowledged within the hedge delay. */
   default void onOverdue() {}
 
+  /** Reports once that the store answers none of the reader's reads, which this call may need. */
+  default void onStoreStalled() {}
+
   /**
    * Reports that the reader does not answer pings. The request stays in flight.
    *

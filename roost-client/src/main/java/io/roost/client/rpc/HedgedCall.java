@@ -1,5 +1,6 @@
 package io.roost.client.rpc;
 
+import io.roost.protocol.RequestClass;
 import io.roost.client.AttemptListener.Kind;
 import io.roost.client.connection.Failures;
 import io.roost.client.rpc.ReplicaSelector.Scope;
@@ -103,6 +104,12 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
    */
   protected Scope getOverloadScope() {
     return Scope.REPLICAS;
+  }
+
+  /** Returns whether to hedge an attempt whose reader's store reads are stalled. */
+  protected boolean shouldLeaveStalledReader() {
+    RequestClass requestClass = requestContext.requestClass();
+    return requestClass == RequestClass.CHECK || requestClass == RequestClass.BATCH;
   }
 
   /**
@@ -503,6 +510,13 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     @Override
     public void onOverdue() {
       startHedge(Scope.COPIES);
+    }
+
+    @Override
+    public void onStoreStalled() {
+      if (shouldLeaveStalledReader()) {
+        startHedge(Scope.ALL);
+      }
     }
 
     @Override

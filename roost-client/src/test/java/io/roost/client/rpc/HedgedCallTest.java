@@ -410,22 +410,26 @@ class HedgedCallTest {
     assertThat(replica.cancellationCount).isOne();
   }
 
-  /** A known issue: two readers acknowledge the check, and each store read would fail after 3 s. */
   @Test
-  void expectedFailureReachesAHealthyReaderPastTwoWithStalledReads() {
+  void reachesAHealthyReaderPastTwoWithStalledReads() {
     var call = startCall(null);
-    nowNanos = 3_000_000_000L;
-    replica.sendError(ErrorCode.STORE_UNAVAILABLE);
-    assertThat(standby.callCount).isOne();
-    nowNanos = DEADLINE.nanos() - 1;
-    runRound(() -> {});
-    if (lastChoice.callCount > 0) {
-      lastChoice.sendReply();
-    }
-    expireDeadline(standby);
+    replica.lastCall.onStoreStalled();
+    standby.lastCall.onStoreStalled();
+    lastChoice.sendReply();
 
-    assertThatThrownBy(() -> assertThat(call).isCompletedWithValue(lastChoice.toString()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(call).isCompletedWithValue(lastChoice.toString());
+    assertThat(attempts).containsExactly(FIRST, HEDGE, HEDGE);
+  }
+
+  @Test
+  void waitsForAStalledReaderWithoutBudget() {
+    exhaustBudget();
+    var call = startCall(null);
+    replica.lastCall.onStoreStalled();
+    replica.sendReply();
+
+    assertThat(call).isCompletedWithValue(replica.toString());
+    assertThat(attempts).containsExactly(FIRST);
   }
 
   @Test

@@ -38,6 +38,9 @@ public final class Frames {
   /** In the reply to HELLO: the reader knows {@link FrameType#CONTAINS_PART}. */
   static final int ACCEPTS_PARTS_FLAG = 64;
 
+  /** In a REPLY: the store starts no response to the reader's data reads. */
+  static final int STORE_STALLED_FLAG = 128;
+
   /** The flags from this bit on hold the request's class, or 0 for the default of its type. */
   static final int CLASS_SHIFT = 8;
 
@@ -111,6 +114,11 @@ public final class Frames {
   /** Returns whether a reply to HELLO announces {@link FrameType#CONTAINS_PART}. */
   public static boolean acceptsParts(ByteBuf input, int frameOffset) {
     return (getFlags(input, frameOffset) & ACCEPTS_PARTS_FLAG) != 0;
+  }
+
+  /** Returns whether the requests that wait for the sender's store reads should go elsewhere. */
+  public static boolean isStoreStalled(ByteBuf input, int frameOffset) {
+    return (getFlags(input, frameOffset) & STORE_STALLED_FLAG) != 0;
   }
 
   public static boolean requestsAcknowledgement(Request<?> request) {

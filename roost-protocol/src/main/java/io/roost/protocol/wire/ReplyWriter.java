@@ -1,5 +1,6 @@
 package io.roost.protocol.wire;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
@@ -15,21 +16,28 @@ import java.util.function.IntSupplier;
 /** Appends reply frames to a buffer. Thread-safe; membership replies allocate nothing. */
 public final class ReplyWriter {
   private final IntSupplier epoch;
+  private final BooleanSupplier isStoreStalled;
   private final boolean writesTags;
 
   /** Creates a writer whose frames carry the current value of {@code epoch}. */
   public ReplyWriter(IntSupplier epoch) {
-    this(epoch, false);
+    this(epoch, () -> false);
   }
 
-  private ReplyWriter(IntSupplier epoch, boolean writesTags) {
+  /** As above. Replies also carry {@code isStoreStalled}. */
+  public ReplyWriter(IntSupplier epoch, BooleanSupplier isStoreStalled) {
+    this(epoch, isStoreStalled, false);
+  }
+
+  private ReplyWriter(IntSupplier epoch, BooleanSupplier isStoreStalled, boolean writesTags) {
+    this.isStoreStalled = isStoreStalled;
     this.epoch = epoch;
     this.writesTags = writesTags;
   }
 
   /** Returns the writer for frames that {@linkplain RequestFrame#requestsTags ask for} ids. */
   public ReplyWriter withTags() {
-    return new ReplyWriter(epoch, true);
+    return new ReplyWriter(epoch, isStoreStalled, true);
   }
 
   /** Answers HELLO. {@code storeIds} is empty while the reader has not read them. */
@@ -53,7 +61,7 @@ public final class ReplyWriter {
 
   /** Tells a caller that asks for it that the reply to {@code request} will follow later. */
   public void writeAcknowledgement(ByteBuf output, RequestFrame request) {
-    int flags = Frames.ACKNOWLEDGEMENT_FLAG;
+    int flags = Frames.ACKNOWLEDGEMENT_FLAG | getStateFlags();
     Frames.endFrame(
         output, Frames.beginFrame(output, FrameType.REPLY, flags, request.getRequestId(), 0));
   }
@@ -195,7 +203,11 @@ public final class ReplyWriter {
   }
 
   private int beginReply(ByteBuf output, int requestId) {
-    return Frames.beginFrame(output, FrameType.REPLY, 0, requestId, epoch.getAsInt());
+    return Frames.beginFrame(output, FrameType.REPLY, getStateFlags(), requestId, epoch.getAsInt());
+  }
+
+  private int getStateFlags() {
+    return isStoreStalled.getAsBoolean() ? Frames.STORE_STALLED_FLAG : 0;
   }
 
   private int beginQueryReply(ByteBuf output, int requestId, ReplyVersions versions) {

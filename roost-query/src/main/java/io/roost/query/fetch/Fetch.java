@@ -146,7 +146,11 @@ final class Fetch {
         : createError(ErrorCode.STORE_UNAVAILABLE, "timed out after " + millis + " ms");
   }
 
-  RoostException createQueueRefusal() {
+  /** Callers bypass a reader that gets no response from the store, but not an overloaded one. */
+  RoostException createQueueRefusal(boolean isResponseOverdue) {
+    if (isResponseOverdue) {
+      return createError(ErrorCode.STORE_UNAVAILABLE, "was not sent, since the store answers none");
+    }
     long millis = read.getStartTimeoutNanos() / 1_000_000;
     return Overload.createRefusal(
         "a store read gets no connection or share of the request rate in " + millis + " ms");

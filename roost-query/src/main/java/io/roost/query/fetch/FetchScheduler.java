@@ -73,6 +73,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
   private final long bufferPoolBytes;
   private final Thread timer;
   private final BufferPool pool;
+  private final StallDetector stallDetector = new StallDetector();
   private volatile boolean isClosed;
   private volatile Predicate<String> isCurrentObject = _ -> false;
 
@@ -150,6 +151,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     synchronized (lock) {
       return queue.getRateLimit(objectKey, System.nanoTime());
     }
+  }
+
+  /** Returns whether reads wait for a store that has started no response for unusually long. */
+  public boolean isStalled() {
+    return stallDetector.isStalled();
   }
 
   /** Returns the bytes that all scans together may hold. The rest absorbs fragmentation. */
@@ -233,7 +239,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
               ? deferredFetches.add(fetch)
               : queue.offerRead(fetch.read, fetch.getStartDeadlineNanos(), System.nanoTime()))) {
         addCount(fetch, Counter.REFUSALS, 1);
-        return CompletableFuture.failedFuture(fetch.createQueueRefusal());
+        return CompletableFuture.failedFuture(fetch.createQueueRefusal(stallDetector.isOverdue()));
       }
       if (active.isEmpty()) {
         LockSupport.unpark(timer);
@@ -349,6 +355,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     try {
       try (RangeResponse response = store.openRange(fetch.objectKey, fetch.offset, fetch.length)) {
         long waitStartNanos = System.nanoTime();
+        stallDetector.recordResponse(waitStartNanos - attempt.sentNanos);
         attempt.phase = Attempt.Phase.WAITING_FOR_BUFFER;
         fetch.bufferRequest.get();
         buffer = pool.allocateBuffer(fetch.length, fetch.priority, false);
@@ -442,7 +449,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       boolean isIdle;
       synchronized (lock) {
         long now = System.nanoTime();
+        boolean awaitsResponse = false;
         for (Fetch fetch : startedFetches) {
+          awaitsResponse |= fetch.attempts.isEmpty() || fetch.hasAttempt(Attempt.Phase.SENT);
           if (now - fetch.getDeadlineNanos() >= 0) {
             timedOut.put(fetch, fetch.createTimeoutError());
             hedgePolicy.recordTimeout(fetch);
@@ -451,8 +460,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
           }
         }
         for (Fetch fetch; (fetch = queue.pollExpiredRead(now)) != null; ) {
-          timedOut.putIfAbsent(fetch, fetch.createQueueRefusal());
+          timedOut.putIfAbsent(fetch, fetch.createQueueRefusal(stallDetector.isOverdue()));
         }
+        stallDetector.recordTick(awaitsResponse, TICK_NANOS, hedgePolicy.getDelayNanos(0));
         timedOut.forEach(this::deactivateFailedFetch);
         startRequests();
         isIdle = activeFetches.values().stream().allMatch(Set::isEmpty);

@@ -1,5 +1,6 @@
 package io.roost.reader.fill;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -63,13 +64,16 @@ final class FillTransport implements PeerTransport, AutoCloseable {
   private final ConnectionPool urgentConnections;
   private final ConnectionPool bulkConnections;
   private final Supplier<LocalAssignment> assignment;
+  private final BooleanSupplier isStoreStalled;
   private final CallContext context = new CallContext((_, _) -> {}, 0);
 
   /** Only the failure detection of {@code checkConnections} is used. */
   FillTransport(
       ConnectionPool checkConnections,
       ConnectionOptions options,
-      Supplier<LocalAssignment> assignment) {
+      Supplier<LocalAssignment> assignment,
+      BooleanSupplier isStoreStalled) {
+    this.isStoreStalled = isStoreStalled;
     this.assignment = assignment;
     this.checkConnections = checkConnections;
     urgentConnections = new ConnectionPool(eventLoop, options);
@@ -114,6 +118,13 @@ final class FillTransport implements PeerTransport, AutoCloseable {
           @Override
           protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
             return null;
+          }
+
+          @Override
+          protected boolean shouldLeaveStalledReader() {
+            return fill.request.mayLoad()
+                && range.priority() != Priority.PREFETCH
+                && !isStoreStalled.getAsBoolean();
           }
 
           @Override

@@ -1,5 +1,6 @@
 package io.roost.reader.fill;
 
+import java.util.function.BooleanSupplier;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeRequest;
@@ -47,6 +48,7 @@ public final class PeerFills implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("roost-fill").daemon().factory());
   final FillServer server;
 
+  private final BooleanSupplier isStoreStalled;
   private final ReaderCache cache;
   private final FillTransport transport;
   private final PeerPageSource pageSource;
@@ -60,9 +62,10 @@ public final class PeerFills implements AutoCloseable {
    * This reader's access to the object store.
    *
    * @param bufferBytes the size of the pool that {@code pages} and {@code allocator} share
+   * @param isStalled whether the store starts no response to the reads of {@code pages}
    */
   public record Store(
-      PageSource pages, BufferAllocator allocator, long bufferBytes, ObjectStore pointers) {}
+      PageSource pages, BufferAllocator allocator, long bufferBytes, ObjectStore pointers, BooleanSupplier isStalled) {}
 
   public PeerFills(
       Store store,
@@ -73,7 +76,8 @@ public final class PeerFills implements AutoCloseable {
     cache = new ReaderCache(store.pointers);
     server =
         new FillServer(store.pages, store.bufferBytes / RETAINED_BUFFER_DIVISOR, cache, worker);
-    transport = new FillTransport(checkConnections, options, assignment);
+    isStoreStalled = store.isStalled;
+    transport = new FillTransport(checkConnections, options, assignment, isStoreStalled);
     pageSource = new PeerPageSource(server, transport, store.allocator, assignment);
   }
 
@@ -85,6 +89,10 @@ public final class PeerFills implements AutoCloseable {
   public void start(
       SegmentCache segmentCache, VersionResolver resolver, Consumer<SegmentVersion> warmer) {
     cache.services.complete(new ReaderCache.Services(segmentCache, resolver, warmer));
+  }
+
+  public boolean isStoreStalled() {
+    return isStoreStalled.getAsBoolean();
   }
 
   public PageSource getPageSource() {

@@ -10,6 +10,7 @@ import java.util.List;
 
 /** A call that accepts only a reply from the same objects as this reader's query. */
 abstract class PeerCall<T> extends HedgedCall<Reply<T>, T> {
+  private final Peers peers;
   private final List<SegmentVersion> versions;
 
   PeerCall(
@@ -19,7 +20,14 @@ abstract class PeerCall<T> extends HedgedCall<Reply<T>, T> {
       Request<Reply<T>> request,
       Fallback<T> fallback) {
     super(peers.context, request, context, fallback);
+    this.peers = peers;
     this.versions = versions;
+  }
+
+  /** If this reader is stalled too, the store is slow for all, and a hedge would only add a read. */
+  @Override
+  protected final boolean shouldLeaveStalledReader() {
+    return super.shouldLeaveStalledReader() && !peers.isStoreStalled.getAsBoolean();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.roost.reader.peer;
 
+import java.util.function.BooleanSupplier;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.ReplicaSelector;
@@ -15,13 +16,15 @@ import java.util.function.Supplier;
 public final class Peers {
   final Supplier<LocalAssignment> assignment;
   final ConnectionPool pool;
+  final BooleanSupplier isStoreStalled;
   final CallContext context = new CallContext((_, _) -> {}, 0);
 
   private final Member self;
 
   private volatile ReplicaSelector selector;
 
-  public Peers(Member self, Supplier<LocalAssignment> assignment, ConnectionPool pool) {
+  public Peers(Member self, Supplier<LocalAssignment> assignment, ConnectionPool pool, BooleanSupplier isStoreStalled) {
+    this.isStoreStalled = isStoreStalled;
     this.self = self;
     this.assignment = assignment;
     this.pool = pool;

@@ -42,7 +42,7 @@ final class PeerFillsTest {
         var resolver = new VersionResolver(store, store, _ -> {});
         var fills =
             new PeerFills(
-                new PeerFills.Store(pages, (_, _) -> new CompletableFuture<>(), 0, store),
+                new PeerFills.Store(pages, (_, _) -> new CompletableFuture<>(), 0, store, () -> false),
                 () -> assignment,
                 pool,
                 options)) {
