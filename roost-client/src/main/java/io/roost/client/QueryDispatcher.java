@@ -40,8 +40,7 @@ final class QueryDispatcher {
   private final BatchSplitter splitter;
   private final long batchReplyTimeoutNanos;
   private final long scanTimeoutNanos;
-  private final int clientId =
-      ThreadLocalRandom.current().nextInt(1, RequestContext.MAX_CLIENT + 1);
+  private final int clientId = ThreadLocalRandom.current().nextInt(1, RequestContext.RETRY_CLIENT);
 
   QueryDispatcher(Router router, RoostClientBuilder settings) {
     this.router = router;

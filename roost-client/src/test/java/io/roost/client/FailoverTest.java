@@ -108,6 +108,19 @@ class FailoverTest {
   }
 
   @Test
+  void hedgesAnAcknowledgedCheckOnceItsReaderReportsStalledReads() throws InterruptedException {
+    owner.fault = Fault.STALLED;
+    nextChoice.version = 2;
+    try (var connected =
+        nextChoice.createClientBuilder().setCheckTimeout(Duration.ofMinutes(5)).connect()) {
+      var check = connected.containsAsync(segment, 0);
+      owner.checks.take();
+      owner.isStoreStalled = true;
+      assertThat(check.join().getVersion(segment)).isEqualTo(2);
+    }
+  }
+
+  @Test
   void reportsAHedgeToTheListener() {
     owner.fault = Fault.PAUSED;
     List<String> attempts = new CopyOnWriteArrayList<>();

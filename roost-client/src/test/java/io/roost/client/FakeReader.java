@@ -76,6 +76,7 @@ final class FakeReader implements AutoCloseable {
   volatile Fault fault = Fault.NONE;
   volatile Assignment assignment = Assignment.EMPTY;
   volatile boolean ignoresNextConnection;
+  volatile boolean isStoreStalled;
   volatile long version = 1;
   volatile String token = "";
 
@@ -83,7 +84,8 @@ final class FakeReader implements AutoCloseable {
   volatile List<String> storeIds = List.of("store");
 
   private final EventLoopGroup eventLoops = Transports.createEventLoopGroup("fake-reader", 1);
-  private final ReplyWriter replies = new ReplyWriter(() -> assignment.epoch());
+  private final ReplyWriter replies =
+      new ReplyWriter(() -> assignment.epoch(), () -> isStoreStalled);
 
   FakeReader(String id) {
     Channel listener =

@@ -207,7 +207,8 @@ public final class ReaderServer implements AutoCloseable {
     cache.followRateLimits(fetcher::getRateLimit);
     fetcher.detectMissingObjects(resolver::isCurrentObject);
     fills.start(cache, resolver, deriver::onNewVersion);
-    var peers = new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections, fetcher::isStalled);
+    var peers =
+        new Peers(fleet.getSelf(), fleet::getAssignment, peerConnections, fetcher::isStalled);
     // Prepared expressions get the other half.
     long checkBytes = memory.getCheckHeapBytes() / 2;
     var admission =

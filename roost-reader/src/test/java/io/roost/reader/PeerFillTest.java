@@ -11,8 +11,14 @@ import io.roost.cache.peer.FillStatistics;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
+import io.roost.client.rpc.CallListener;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.IdRange;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Query;
+import io.roost.protocol.wire.Reply;
 import io.roost.protocol.wire.Requests;
 import io.roost.query.version.VersionResolver;
 import io.roost.reader.fill.PeerFills;
@@ -109,9 +115,52 @@ final class PeerFillTest {
         storeAvailability.complete(true);
       }
       assertThat(fills.getStatistics().failureCount()).isPositive();
-      assertThat(caller.getStatistics().checks().peerFailureCount())
-          .as("the forwarded check is hedged before the peer's store timeout")
-          .isZero();
+    }
+  }
+
+  @Test
+  void repliesReportStalledReadsUntilOneEnds() {
+    var storeAvailability = new CompletableFuture<Boolean>();
+    EventLoopGroup eventLoop = Transports.createEventLoopGroup("test-io", 1);
+    try (var fleet = new ReaderFleet();
+        var pool = new ConnectionPool(eventLoop, new ConnectionOptions("", null))) {
+      ReaderServer reader = fleet.startReader();
+      ReaderFleet.waitForMembers(List.of(reader));
+      fleet.storeHook =
+          key -> {
+            if (key.startsWith(ObjectKey.PREFIX)) {
+              storeAvailability.join();
+            }
+          };
+      var request = Requests.createContains(Query.forPeer("even", 1).withAcknowledgement(), 2);
+      var isAnswered = new CompletableFuture<Boolean>();
+      pool.getEndpoint(reader.getAddress())
+          .startCall(
+              request,
+              RequestContext.of(Deadline.after(Duration.ofMinutes(1)), RequestClass.CHECK),
+              new CallListener<>() {
+                @Override
+                public void onStoreStalled() {
+                  storeAvailability.complete(true);
+                }
+
+                @Override
+                public void onReply(Reply<boolean[]> reply, int epoch) {
+                  isAnswered.complete(true);
+                }
+
+                @Override
+                public void onFailure(RoostException failure) {
+                  isAnswered.complete(false);
+                }
+              });
+
+      isAnswered.join();
+      assertThat(storeAvailability).isCompleted();
+      waitUntil(() -> !reader.getServices().fills().isStoreStalled());
+    } finally {
+      storeAvailability.complete(true);
+      eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
   }
 

@@ -1,11 +1,11 @@
 package io.roost.client.rpc;
 
-import io.roost.protocol.RequestClass;
 import io.roost.client.AttemptListener.Kind;
 import io.roost.client.connection.Failures;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Request;
@@ -172,10 +172,15 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
   }
 
   private void startAttempt(Endpoint endpoint, Kind kind) {
+    startAttempt(endpoint, kind, requestContext.client());
+  }
+
+  private void startAttempt(Endpoint endpoint, Kind kind, int client) {
     Attempt attempt = addAttempt(endpoint);
     context.attemptListener.onAttempt(endpoint.getAddress(), kind);
-    attempt.setCall(
-        endpoint.startCall(request, requestContext.withDeadline(getReplyDeadline()), attempt));
+    var attemptContext =
+        new RequestContext(getReplyDeadline(), requestContext.requestClass(), client);
+    attempt.setCall(endpoint.startCall(request, attemptContext, attempt));
   }
 
   private void startFallback(List<Endpoint> tried) {
@@ -419,7 +424,12 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         scheduleRound(previousFailure);
         return false;
       }
-      startAttempt(endpoint, Kind.RETRY);
+      // Refused scans wait for minutes, so their backlog must not delay the scans that follow it.
+      boolean isBacklog =
+          previousFailure.getCode() == ErrorCode.OVERLOADED
+              && requestContext.requestClass() == RequestClass.SCAN;
+      startAttempt(
+          endpoint, Kind.RETRY, isBacklog ? RequestContext.RETRY_CLIENT : requestContext.client());
       return true;
     }
 

@@ -38,7 +38,7 @@ public final class Frames {
   /** In the reply to HELLO: the reader knows {@link FrameType#CONTAINS_PART}. */
   static final int ACCEPTS_PARTS_FLAG = 64;
 
-  /** In a REPLY: the store starts no response to the reader's data reads. */
+  /** In a REPLY: the store answers none of the reader's data reads. */
   static final int STORE_STALLED_FLAG = 128;
 
   /** The flags from this bit on hold the request's class, or 0 for the default of its type. */

@@ -1,6 +1,5 @@
 package io.roost.protocol.wire;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.ResultPage;
 import io.roost.protocol.ResultPart;
@@ -10,6 +9,7 @@ import io.roost.protocol.WarmStatus;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 

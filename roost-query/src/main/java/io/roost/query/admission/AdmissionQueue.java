@@ -1,5 +1,6 @@
 package io.roost.query.admission;
 
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionQueue {
   /** The time constant of {@link #workPerSecond}, which counts only time with a backlog. */
   private static final double RATE_SECONDS = 1;
+
+  /** A client's share is this many times that of {@link RequestContext#RETRY_CLIENT}. */
+  private static final int RETRY_SHARE_DIVISOR = 8;
 
   /** Sets the predicted delay that arrivals may have, from an overflow until the queue is empty. */
   interface OverloadLimit {
@@ -169,7 +173,8 @@ public final class AdmissionQueue {
 
   private double getTag(Object client, long work) {
     Flow flow = flowsByClient.get(client);
-    return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + (double) work;
+    int cost = client.equals(RequestContext.RETRY_CLIENT) ? RETRY_SHARE_DIVISOR : 1;
+    return Math.max(virtualTime, flow == null ? 0 : flow.lastTag) + (double) work * cost;
   }
 
   /** The blocking form of {@link #requestAdmission}. Interruption leaves the queue. */

@@ -153,7 +153,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     }
   }
 
-  /** Returns whether reads wait for a store that has started no response for unusually long. */
+  /** Returns whether checks wait for a store that has answered no read for unusually long. */
   public boolean isStalled() {
     return stallDetector.isStalled();
   }
@@ -355,7 +355,6 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     try {
       try (RangeResponse response = store.openRange(fetch.objectKey, fetch.offset, fetch.length)) {
         long waitStartNanos = System.nanoTime();
-        stallDetector.recordResponse(waitStartNanos - attempt.sentNanos);
         attempt.phase = Attempt.Phase.WAITING_FOR_BUFFER;
         fetch.bufferRequest.get();
         buffer = pool.allocateBuffer(fetch.length, fetch.priority, false);
@@ -388,6 +387,7 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
       endCurrentAttempt(fetch, attempt);
       queue.recordResponse(fetch.read, false, attempt.sentNanos, System.nanoTime());
       hedgePolicy.recordSuccess(fetch, System.nanoTime() - attempt.startNanos);
+      stallDetector.recordResponse(System.nanoTime() - attempt.startNanos);
       addCount(fetch, Counter.BYTES, fetch.length);
       boolean isFirst = deactivateFetch(fetch);
       startRequests();
@@ -451,7 +451,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         long now = System.nanoTime();
         boolean awaitsResponse = false;
         for (Fetch fetch : startedFetches) {
-          awaitsResponse |= fetch.attempts.isEmpty() || fetch.hasAttempt(Attempt.Phase.SENT);
+          awaitsResponse |=
+              (fetch.priority == Priority.CHECK || fetch.priority == Priority.BATCH)
+                  && !fetch.hasAttempt(Attempt.Phase.WAITING_FOR_BUFFER);
           if (now - fetch.getDeadlineNanos() >= 0) {
             timedOut.put(fetch, fetch.createTimeoutError());
             hedgePolicy.recordTimeout(fetch);

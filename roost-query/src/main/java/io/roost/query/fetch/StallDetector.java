@@ -1,7 +1,7 @@
 package io.roost.query.fetch;
 
 /**
- * Finds that the store starts no response to this reader's data reads. Callers learn that from the
+ * Finds that the store answers none of this reader's data reads. Callers learn that from the
  * reader's replies, and hedge the checks that wait for it. An overloaded reader is not stalled,
  * since responses keep arriving. See journal/stalled-store-reads.md. Thread-safe.
  */
@@ -15,7 +15,7 @@ final class StallDetector {
   // Guarded by this.
   private long lastResponseNanos;
 
-  /** The time with reads in flight since the last response. Idle periods do not reset it. */
+  /** The time that checks have waited since the last response. Idle periods do not reset it. */
   private long waitingNanos;
 
   boolean isStalled() {
@@ -27,7 +27,7 @@ final class StallDetector {
     return isOverdue;
   }
 
-  /** Records a response that started {@code elapsedNanos} after its request. */
+  /** Records a response that ended {@code elapsedNanos} after its request. */
   synchronized void recordResponse(long elapsedNanos) {
     lastResponseNanos = elapsedNanos;
     waitingNanos = 0;

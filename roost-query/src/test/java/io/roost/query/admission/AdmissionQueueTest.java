@@ -2,6 +2,7 @@ package io.roost.query.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
 import java.util.ArrayDeque;
@@ -48,6 +49,20 @@ class AdmissionQueueTest {
     firstOfHeavy.resultNow().close();
     assertThat(light).isCompleted();
     assertThat(secondOfHeavy).isNotDone();
+  }
+
+  @Test
+  void givesRepeatedScansASmallShareBesideNewOnes() {
+    var repeated = requestLarge(RequestContext.RETRY_CLIENT);
+    Reservation current = running;
+    int passedCount = -1;
+    for (; !repeated.isDone(); passedCount++) {
+      var fresh = requestLarge(1);
+      current.close();
+      current = fresh.getNow(current);
+    }
+    assertThat(passedCount).isBetween(4, 32);
+    assertThat(repeated).isCompleted();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.roost.reader.fill;
 
-import java.util.function.BooleanSupplier;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeRequest;
@@ -27,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,10 +62,14 @@ public final class PeerFills implements AutoCloseable {
    * This reader's access to the object store.
    *
    * @param bufferBytes the size of the pool that {@code pages} and {@code allocator} share
-   * @param isStalled whether the store starts no response to the reads of {@code pages}
+   * @param isStalled whether the store answers none of the reads of {@code pages}
    */
   public record Store(
-      PageSource pages, BufferAllocator allocator, long bufferBytes, ObjectStore pointers, BooleanSupplier isStalled) {}
+      PageSource pages,
+      BufferAllocator allocator,
+      long bufferBytes,
+      ObjectStore pointers,
+      BooleanSupplier isStalled) {}
 
   public PeerFills(
       Store store,

@@ -24,7 +24,9 @@ abstract class PeerCall<T> extends HedgedCall<Reply<T>, T> {
     this.versions = versions;
   }
 
-  /** If this reader is stalled too, the store is slow for all, and a hedge would only add a read. */
+  /**
+   * If this reader is stalled too, the store is slow for all, and a hedge would only add a read.
+   */
   @Override
   protected final boolean shouldLeaveStalledReader() {
     return super.shouldLeaveStalledReader() && !peers.isStoreStalled.getAsBoolean();

@@ -1,6 +1,5 @@
 package io.roost.reader.peer;
 
-import java.util.function.BooleanSupplier;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.ReplicaSelector;
@@ -10,6 +9,7 @@ import io.roost.protocol.placement.Topology;
 import io.roost.query.check.PeerRouter;
 import io.roost.query.scan.ScanFleet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One reader's calls to the others, which share one retry budget. Thread-safe. */
@@ -23,7 +23,11 @@ public final class Peers {
 
   private volatile ReplicaSelector selector;
 
-  public Peers(Member self, Supplier<LocalAssignment> assignment, ConnectionPool pool, BooleanSupplier isStoreStalled) {
+  public Peers(
+      Member self,
+      Supplier<LocalAssignment> assignment,
+      ConnectionPool pool,
+      BooleanSupplier isStoreStalled) {
     this.isStoreStalled = isStoreStalled;
     this.self = self;
     this.assignment = assignment;

@@ -43,7 +43,10 @@ public final class NativeFrontEnd {
     this.services = services;
     this.evaluator = evaluator;
     this.singleChecks = new SingleCheckQueue(evaluator);
-    this.replies = new ReplyWriter(() -> services.fleet().getAssignment().getAssignment().epoch(), services.fills()::isStoreStalled);
+    this.replies =
+        new ReplyWriter(
+            () -> services.fleet().getAssignment().getAssignment().epoch(),
+            services.fills()::isStoreStalled);
     this.repliesWithTags = replies.withTags();
   }
 

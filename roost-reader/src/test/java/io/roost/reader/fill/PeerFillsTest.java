@@ -42,7 +42,8 @@ final class PeerFillsTest {
         var resolver = new VersionResolver(store, store, _ -> {});
         var fills =
             new PeerFills(
-                new PeerFills.Store(pages, (_, _) -> new CompletableFuture<>(), 0, store, () -> false),
+                new PeerFills.Store(
+                    pages, (_, _) -> new CompletableFuture<>(), 0, store, () -> false),
                 () -> assignment,
                 pool,
                 options)) {
