@@ -1,7 +1,10 @@
 package io.roost.protocol.placement;
 
 import io.roost.protocol.Member;
+import io.roost.protocol.Principal;
+import io.roost.protocol.Right;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -18,6 +21,16 @@ public record Assignment(int epoch, Placement serving, Placement target, float s
   /** Returns an assignment with no pending change and no standby copies. */
   public static Assignment of(int epoch, Placement placement) {
     return new Assignment(epoch, placement, placement, 0);
+  }
+
+  /** Returns the serving placement for a client, without the names that it may not read. */
+  public Assignment selectReadable(Principal principal) {
+    if (principal.readsAllSegments()) {
+      return of(epoch, serving);
+    }
+    var rules = new HashMap<>(serving.rules());
+    rules.keySet().removeIf(segment -> !principal.hasRight(Right.READ, segment));
+    return of(epoch, new Placement(serving.topology(), rules));
   }
 
   /** Returns the assignment without rules for members with caches of {@code cacheBytes}. */

@@ -9,10 +9,7 @@ import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Principal;
 import io.roost.protocol.RequestContext;
-import io.roost.protocol.Right;
 import io.roost.protocol.RoostException;
-import io.roost.protocol.placement.Assignment;
-import io.roost.protocol.placement.Placement;
 import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
@@ -32,7 +29,6 @@ import io.roost.reader.service.ScanRunner;
 import io.roost.reader.service.WarmService;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -213,17 +209,6 @@ final class NativeSession implements Session {
     return Objects.requireNonNull(principal);
   }
 
-  /** The rules of a placement name segments, so a client gets only those that it may read. */
-  private Assignment getReadableAssignment() {
-    Assignment assignment = services.fleet().getAssignment().getAssignment();
-    if (getPrincipal().readsAllSegments()) {
-      return assignment;
-    }
-    var rules = new HashMap<>(assignment.serving().rules());
-    rules.keySet().removeIf(segment -> !getPrincipal().hasRight(Right.READ, segment));
-    return Assignment.of(assignment.epoch(), new Placement(assignment.serving().topology(), rules));
-  }
-
   private void handleRequest(RequestFrame frame, ByteBuf input, boolean mayQueue) {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
@@ -252,7 +237,10 @@ final class NativeSession implements Session {
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->
-          replies.writeAssignment(connection.getOutput(), frame, getReadableAssignment());
+          replies.writeAssignment(
+              connection.getOutput(),
+              frame,
+              services.fleet().getAssignment().getAssignment().selectReadable(getPrincipal()));
       case STATUS ->
           registerReply(
               requestId,

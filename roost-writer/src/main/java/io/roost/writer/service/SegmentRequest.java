@@ -43,7 +43,8 @@ record SegmentRequest(
 
   /** Throws {@code permission_denied} unless the token allows the route and the parameters. */
   void checkRights() {
-    if (route.kind() == Route.Kind.UPLOAD && !getMode().equals("add")) {
+    // An addition with a base can create its segment, which could revive a deleted opt-out list.
+    if (route.kind() == Route.Kind.UPLOAD && !isPlainAddition()) {
       checkRight(Right.WRITE);
     }
     if (route.rights().stream().noneMatch(right -> principal.hasRight(right, segment))) {

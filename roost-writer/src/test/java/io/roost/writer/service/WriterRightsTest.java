@@ -1,0 +1,257 @@
+package io.roost.writer.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roost.bitmap.IdSet;
+import io.roost.client.credentials.Tokens;
+import io.roost.protocol.HostPort;
+import io.roost.server.AccessToken;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.TokenNames;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
+import io.roost.storage.store.ObjectStore;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tries every request of a writer with every set of rights. A new request needs a row here. */
+@Timeout(300)
+class WriterRightsTest {
+  private static final List<String> RIGHTS = List.of("read", "add", "write", "admin");
+
+  /**
+   * Each row has the sets of rights that suffice, a method, a path and a body. SEGMENT is a new
+   * segment at version 1, which uses event time if the row has a time.
+   */
+  private static final String ROWS =
+      """
+      add|write PUT SEGMENT?mode=add&load_id=a 7
+      write PUT SEGMENT?mode=add&base=1 7
+      write PUT SEGMENT?mode=remove&start_version=1 1
+      write PUT SEGMENT?start_version=1 7
+      write PUT SEGMENT?mode=replace&base=1&allow_removals=true 7
+      read,add|read,write PUT SEGMENT?mode=add&dry_run=true 7
+      read,write PUT SEGMENT?dry_run=TRUE 7
+      write,admin PUT SEGMENT?base=1&override_policy=true 7
+      write DELETE SEGMENT?base=1
+      write,admin DELETE SEGMENT?base=1&override_policy=true
+      write POST SEGMENT/rollback?version=1&base=1
+      read,write POST SEGMENT/freeze?base=1 {"q": "SEGMENT"}
+      - POST SEGMENT/freeze?base=1 {"q": "SEGMENT AND other"}
+      - POST SEGMENT/freeze?base=1 {"q": "SEGMENT", "last_seen": "other@>=1"}
+      add|write POST SEGMENT/events {"events": [{"id": 7, "action": "add", "as_of": "TIME"}]}
+      write POST SEGMENT/events {"events": [{"id": 1, "action": "remove", "as_of": "TIME"}, {"id": 7, "action": "add", "as_of": "TIME"}]}
+      add|write DELETE SEGMENT/loads/a
+      read|add|write|admin GET SEGMENT/version
+      add|write GET SEGMENT/version?load_id=a
+      read GET SEGMENT/history
+      read GET SEGMENT/history?id=1
+      read|add|write|admin GET SEGMENT/policy
+      admin PATCH SEGMENT/policy?revision=0&max_removed_share=1
+      """;
+
+  private final ObjectStore backend = new InMemoryObjectStore();
+  private final Semaphore blockedUploads = new Semaphore(0);
+  private volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
+  @AutoClose private final Publisher publisher = new Publisher(backend);
+  @AutoClose private WriterServer server;
+
+  @AutoClose
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Each token lists its rights, which cover the segments that start with "t.". */
+  private static List<String> listTokens() {
+    List<String> tokens = new ArrayList<>(List.of("token"));
+    for (String right : RIGHTS) {
+      tokens.addAll(tokens.stream().map(token -> token + "-" + right).toList());
+    }
+    return tokens;
+  }
+
+  private static String formatLine(String token) {
+    return RIGHTS.stream()
+        .map(right -> right + (token.contains("-" + right) ? "=t.*" : "="))
+        .collect(Collectors.joining(" ", token + " name=" + token + " ", ""));
+  }
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("bare", "monitor name=monitor read=*", "both"));
+    listTokens().forEach(token -> lines.add(formatLine(token)));
+    Tokens readTokens =
+        Tokens.watchFile(
+            Files.write(directory.resolve("read"), List.of("both", formatLine("token-add"))));
+    Tokens tokens = Tokens.watchFile(Files.write(directory.resolve("publish"), lines));
+    server =
+        new WriterServer(
+            new WriterSettings(
+                new HostPort("127.0.0.1", 0),
+                new AccessToken(tokens, readTokens, readTokens),
+                null,
+                8,
+                Duration.ofMinutes(1),
+                CollectorOptions.DEFAULT,
+                Duration.ofHours(1)),
+            new InterceptingObjectStore(backend) {
+              @Override
+              protected <T> T intercept(
+                  InterceptingObjectStore.Operation operation, String key, Supplier<T> request) {
+                if ((operation + " " + key).startsWith("PUT " + ObjectKey.PREFIX)
+                    && !uploadGate.isDone()) {
+                  blockedUploads.release();
+                  uploadGate.join();
+                }
+                return request.get();
+              }
+            });
+    publisher.publishSegment("other", IdSet.of(1, 2));
+  }
+
+  @Test
+  void checksEveryEndpoint() {
+    Set<String> endpoints = new TreeSet<>();
+    int segmentCount = 0;
+    for (String row : ROWS.lines().toList()) {
+      String[] fields = (row.replace("TIME", "2020-01-01T00:00:00Z") + " ").split(" ", 4);
+      for (String token : Stream.concat(listTokens().stream(), Stream.of("bare")).toList()) {
+        for (String prefix : List.of("t.", "t")) {
+          String segment = prefix + segmentCount++;
+          createSegment(segment, row.contains("TIME"));
+          boolean isAllowed =
+              token.equals("bare") || (prefix.equals("t.") && hasRights(token, fields[0]));
+          var response =
+              sendRequest(
+                      token,
+                      fields[1],
+                      "/v1/segments/" + fields[2].replace("SEGMENT", segment),
+                      fields[3].replace("SEGMENT", segment).strip())
+                  .join();
+          assertThat(response.statusCode())
+              .as("%s on %s with %s: %s", row, segment, token, response.body())
+              .isEqualTo(isAllowed ? 200 : 403);
+          VersionRecord last = readLastRecord(segment);
+          assertThat(TokenNames.listNames(last))
+              .isEqualTo(last.version() == 1 || token.equals("bare") ? List.of() : List.of(token));
+          assertThat(last.version()).isLessThanOrEqualTo(isAllowed ? 2 : 1);
+        }
+      }
+      endpoints.add(
+          fields[1]
+              + fields[2]
+                  .replace("SEGMENT", " /v1/segments/{name}")
+                  .replace("loads/a", "loads/{load_id}")
+                  .replaceFirst("\\?.*", ""));
+    }
+    var metrics = new WriterMetrics(new LoadAdmission(1));
+    assertThat(endpoints)
+        .hasSameElementsAs(
+            new SegmentEndpoints(backend, publisher, metrics, Duration.ZERO).routes.keySet());
+  }
+
+  @Test
+  void additionCreatesNoSegment() {
+    publisher.publishSegment("t.deleted", IdSet.of(1));
+    publisher.deleteSegment("t.deleted", LoadOptions.DEFAULT);
+    for (String segment : List.of("t.deleted", "t.new")) {
+      String target = "/v1/segments/" + segment + "?mode=add&";
+      String version = "start_version=" + publisher.readVersion(segment);
+      assertThat(Stream.of("load_id=a", version, "load_id=b&base=0", "base=2"))
+          .map(query -> sendRequest("token-add", "PUT", target + query, "7").join().statusCode())
+          .allMatch(status -> status >= 400);
+      assertThat(publisher.readPointer(segment).getData()).isNull();
+    }
+  }
+
+  @Test
+  void showsMetricsToReadersOfAllSegments() {
+    assertThat(Stream.of("bare", "monitor", "both", "token-add", "token-read-add-write-admin", "x"))
+        .map(token -> sendRequest(token, "GET", "/metrics", "").join().statusCode())
+        .containsExactly(200, 200, 200, 403, 403, 401);
+    assertThat(sendRequest("both", "GET", "/v1/segments/other/policy", "").join().statusCode())
+        .isEqualTo(401);
+  }
+
+  @Test
+  void recordsTokenOfEachCombinedLoad() throws InterruptedException {
+    createSegment("t.a", false);
+    uploadGate = new CompletableFuture<>();
+    List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+    try {
+      for (String token : List.of("token-read-add", "token-add", "bare", "token-write")) {
+        responses.add(sendRequest(token, "PUT", "/v1/segments/t.a?mode=add&load_id=" + token, "7"));
+        blockedUploads.acquire(responses.size() == 1 ? 1 : 0);
+        String sample = "roost_writer_queued_loads " + (responses.size() - 1);
+        while (!sendRequest("bare", "GET", "/metrics", "").join().body().contains(sample)) {
+          Thread.sleep(5);
+        }
+      }
+    } finally {
+      uploadGate.complete(true);
+    }
+    responses.forEach(CompletableFuture::join);
+
+    VersionRecord combined = readLastRecord("t.a");
+    assertThat(Stream.of("token-add", "bare", "token-write"))
+        .map(loadId -> TokenNames.findName(combined, loadId).orElse(""))
+        .containsExactly("token-add", "", "token-write");
+    assertThat(sendRequest("bare", "GET", "/v1/segments/t.a/history?limit=1", "").join().body())
+        .contains("\"version\":3,", "\"token_names\":[\"token-add\",\"token-write\"]")
+        .contains("\"mode\":\"add\"")
+        .doesNotContain(TokenNames.NOTE);
+  }
+
+  private static boolean hasRights(String token, String alternatives) {
+    return Stream.of(alternatives.split("\\|", -1))
+        .anyMatch(rights ->
+            Stream.of(rights.split(",", -1)).allMatch(right -> token.contains("-" + right)));
+  }
+
+  private void createSegment(String segment, boolean usesEventTime) {
+    publisher.publishSegment(segment, IdSet.of(1, 2));
+    if (usesEventTime) {
+      String target = "/v1/segments/" + segment + "/policy?revision=0&event_time=true";
+      assertThat(sendRequest("bare", "PATCH", target, "").join().statusCode()).isEqualTo(200);
+    }
+  }
+
+  private VersionRecord readLastRecord(String segment) {
+    return new MetadataReader(backend)
+        .readRecord(publisher.readPointer(segment), publisher.readVersion(segment));
+  }
+
+  private CompletableFuture<HttpResponse<String>> sendRequest(
+      String token, String method, String target, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + server.getAddress() + target))
+            .header("Authorization", "Bearer " + token)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+  }
+}
