@@ -5,6 +5,7 @@ import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreException.Kind;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.util.List;
 import java.util.Set;
@@ -13,12 +14,15 @@ import java.util.function.Supplier;
 
 /**
  * Sends no conditional write until the store has rejected a wrong {@code If-Match} and a wrong
- * {@code If-None-Match}, nor during a restore. Every component that writes a pointer or the catalog
- * head wraps its store.
+ * {@code If-None-Match}, and accepted a right {@code If-Match}, nor during a restore. Every
+ * component that writes a pointer or the catalog head wraps its store.
  */
 public final class ConditionCheckingStore extends InterceptingObjectStore {
   /** Empty and never deleted, so that a check takes one round trip and no delete permission. */
   public static final String PROBE_KEY = "guard/conditions";
+
+  /** Empty too. A write would change the time of {@link #PROBE_KEY}, which identifies the store. */
+  private static final String MET_PROBE_KEY = PROBE_KEY + "-met";
 
   private static final List<WriteCondition> UNMET_CONDITIONS =
       List.of(WriteCondition.IF_ABSENT, WriteCondition.ifMatch("\"" + "0".repeat(32) + "\""));
@@ -57,7 +61,8 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
   public void checkConditions() {
     if (!isChecked) {
       probe.runOrJoin(() -> {
-        environment.runInParallel(this::probeStore, this::checkNoRunningRestore);
+        environment.runInParallel(
+            this::probeUnmetConditions, this::probeMetCondition, this::checkNoRunningRestore);
         isChecked = true;
       });
     }
@@ -82,7 +87,7 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
     return request.get();
   }
 
-  private void probeStore() {
+  private void probeUnmetConditions() {
     // In a new bucket the first round creates PROBE_KEY.
     Set<String> ignored = findAcceptedHeaders().isEmpty() ? Set.of() : findAcceptedHeaders();
     if (!ignored.isEmpty()) {
@@ -90,6 +95,27 @@ public final class ConditionCheckingStore extends InterceptingObjectStore {
           Kind.REJECTED,
           "the store accepted a PUT of %s with an unmet %s condition; Roost writes only to stores that enforce conditional writes"
               .formatted(PROBE_KEY, String.join(" and ", ignored)));
+    }
+  }
+
+  /** Runs until it has passed once for the endpoint. A race with another probe proves nothing. */
+  private void probeMetCondition() {
+    StoreRetrier retrier = environment.createRetrier();
+    String passedKey = MET_PROBE_KEY + "-at-" + StoreIdentity.computeChecksum(store.getEndpoint());
+    if (retrier.call(() -> store.get(passedKey)).isPresent()) {
+      return;
+    }
+    String etag = retrier.call(() -> store.put(MET_PROBE_KEY, new byte[0], WriteCondition.NONE));
+    if (store.tryPut(MET_PROBE_KEY, new byte[0], WriteCondition.ifMatch(etag), retrier)) {
+      retrier.run(() -> store.put(passedKey, new byte[0], WriteCondition.NONE));
+    } else if (retrier
+        .call(() -> store.get(MET_PROBE_KEY))
+        .filter(object -> object.etag().equals(etag))
+        .isPresent()) {
+      throw new StoreException(
+          Kind.REJECTED,
+          "the store refused a PUT of %s although its If-Match was met; Roost writes only to stores that support conditional writes"
+              .formatted(MET_PROBE_KEY));
     }
   }
 

@@ -183,7 +183,7 @@ public final class Restore {
     // A console creates an empty object for a directory, and `roost check-store` leaves the probe.
     environment.createRetrier().call(() -> store.listPage("", "")).objects().stream()
         .map(ObjectSummary::key)
-        .filter(key -> !key.isEmpty() && !key.equals(ConditionCheckingStore.PROBE_KEY))
+        .filter(key -> !key.isEmpty() && !key.startsWith(ConditionCheckingStore.PROBE_KEY))
         .findFirst()
         .ifPresent(key -> {
           throw Arguments.createError(

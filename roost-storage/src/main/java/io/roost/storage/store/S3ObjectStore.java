@@ -138,8 +138,7 @@ final class S3ObjectStore implements ObjectStore {
     } catch (StoreException failure) {
       var notModified = S3Replies.findNotModified(failure);
       if (knownEtag != null && notModified.isPresent()) {
-        // A 304 confirms only the ETag that it names.
-        return notModified.get().matchingHeaders("ETag").contains(knownEtag)
+        return S3Replies.confirmsEtag(notModified.get(), knownEtag)
             ? new ConditionalRead.Unchanged()
             : readObject(key, null, lengthListener);
       }
@@ -253,7 +252,7 @@ final class S3ObjectStore implements ObjectStore {
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(toAbsoluteKey(key))
-            .ifMatch(condition.expectedEtag())
+            .ifMatch(formatIfMatch(condition.expectedEtag()))
             .ifNoneMatch(condition.mustBeAbsent() ? "*" : null)
             .contentMD5(computeContentMd5(content, content.length))
             .build();
@@ -266,6 +265,11 @@ final class S3ObjectStore implements ObjectStore {
           failure.getMessage(),
           failure.getCause());
     }
+  }
+
+  /** Ceph matches only an ETag without quotes. Amazon S3 gets it as it was received. */
+  private @Nullable String formatIfMatch(@Nullable String etag) {
+    return etag == null || getEndpoint().isEmpty() ? etag : etag.replace("\"", "");
   }
 
   @Override

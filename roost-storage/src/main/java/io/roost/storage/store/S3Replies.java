@@ -3,6 +3,7 @@ package io.roost.storage.store;
 import static software.amazon.awssdk.utils.StringUtils.isNotBlank;
 
 import io.roost.storage.store.StoreException.Kind;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -109,6 +110,14 @@ final class S3Replies {
     return failure.getCause() instanceof AwsServiceException error && error.statusCode() == 304
         ? Optional.of(error.awsErrorDetails().sdkHttpResponse())
         : Optional.empty();
+  }
+
+  /** A 304 confirms the ETag that it names. Ceph names none, but a proxy has no request id. */
+  static boolean confirmsEtag(SdkHttpResponse notModified, String etag) {
+    List<String> etags = notModified.matchingHeaders("ETag");
+    return etags.isEmpty()
+        ? notModified.firstMatchingHeader("x-amz-request-id").isPresent()
+        : etags.contains(etag);
   }
 
   /**

@@ -183,7 +183,7 @@ class InterruptionTest extends BackupFixture {
         restoreBackup(target, location);
       } else if (guard.readVersionFloor() == 0) {
         assertThat(target.list(""))
-            .allMatch(object -> object.key().equals(ConditionCheckingStore.PROBE_KEY));
+            .allMatch(object -> object.key().startsWith(ConditionCheckingStore.PROBE_KEY));
         restoreBackup(target, location);
       }
 

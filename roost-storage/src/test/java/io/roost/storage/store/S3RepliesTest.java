@@ -107,6 +107,22 @@ class S3RepliesTest {
     assertEveryOperationFails(Kind.UNAVAILABLE);
   }
 
+  @Test
+  void acceptsNotModifiedOfCephInOneRequest() throws IOException {
+    startServer(304, "", "x-amz-request-id", "tx01");
+    assertThat(List.of(store, pollingStore))
+        .map(client -> client.getIfChanged("key", "\"1\""))
+        .containsOnly(new ConditionalRead.Unchanged());
+    assertThat(requestHeaders).hasSize(2);
+  }
+
+  @Test
+  void sendsIfMatchWithoutQuotesToAnEndpoint() throws IOException {
+    startServer(200, "", "ETag", "\"2\"");
+    store.put("key", CONTENT, WriteCondition.ifMatch("\"1\""));
+    assertThat(requestHeaders).map(headers -> headers.getFirst("If-Match")).containsExactly("1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 403, 404})
   void staticPageOfAProxyProvesNothing(int status) throws IOException {
