@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Roost
-  version: 0.1.0
+  version: 0.6.0
   description: >-
     Exact set queries over segments of unsigned 32-bit ids. Authenticated responses name the store in the header
     Roost-Store-Id or Roost-Store-Fingerprint. A request whose header names another store gets 503 store_unavailable.
@@ -699,6 +699,11 @@ paths:
       operationId: getReadiness
       summary: Report whether the reader should receive traffic
       security: []
+      parameters:
+        - name: fail_open
+          in: query
+          description: With 1, a reader that has lost the store answers 200 unless a peer serves. A writer ignores it.
+          schema: {type: integer, enum: [0, 1], default: 0}
       responses:
         "200":
           description: Ready. A joining, stale or draining reader answers 503.
@@ -709,7 +714,7 @@ paths:
                 additionalProperties: false
                 required: [status]
                 properties:
-                  status: {const: ready}
+                  status: {enum: [ready, stale]}
                   warning: {type: string, description: Present while the store holds no segments.}
         default: {$ref: "#/components/responses/Error"}
   /metrics:

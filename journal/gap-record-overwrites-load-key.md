@@ -12,4 +12,4 @@ The first run on real processes missed it, because a collection between the repa
 
 **Tests.** `VersionGapTest.recordInAGapDoesNotOverwriteTheKeyOfAReplayedAddition` and `loadKeyThatNamesARecordInAGapIsReportedAndRepaired`.
 
-**Cost.** None. Keys that were already overwritten need [the upgrade step](../CHANGELOG.md#changes-since-9157ec8).
+**Cost.** None. Keys that were already overwritten need [the upgrade step](../CHANGELOG.md#050).

@@ -16,7 +16,7 @@
     <dependency>
       <groupId>io.roost</groupId>
       <artifactId>roost-client</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 

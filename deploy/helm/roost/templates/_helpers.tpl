@@ -88,7 +88,7 @@ spec:
         timeoutSeconds: 5
         failureThreshold: 6
       readinessProbe:
-        httpGet: {path: /readyz, port: roost, scheme: {{ $scheme }}}
+        httpGet: {path: "/readyz{{ if eq .component "reader" }}?fail_open=1{{ end }}", port: roost, scheme: {{ $scheme }}}
         periodSeconds: 2
         timeoutSeconds: 2
       lifecycle:

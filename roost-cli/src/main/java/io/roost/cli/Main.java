@@ -6,6 +6,7 @@ import io.roost.cli.query.StandardOutput;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Release;
 import io.roost.protocol.RoostException;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -32,7 +33,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Exact set queries over segments of 32-bit ids in an S3-compatible store.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "roost 0.1.0")
+    version = "roost " + Release.NUMBER)
 public final class Main {
   /** The subcommand {@code a-b} is the class {@code ABCommand} in its group's package. */
   private record CommandGroup(String packageName, List<String> names) {

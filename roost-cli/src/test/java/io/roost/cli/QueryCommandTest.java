@@ -7,6 +7,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.Release;
 import io.roost.reader.ReaderServer;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -292,6 +293,7 @@ class QueryCommandTest {
     JsonNode status = JsonMapper.shared().readTree(runCommand(0, "status", "--json"));
     assertThat(status.get("reader").asString()).isEqualTo(reader.getAddress().toString());
     assertThat(status.get("memory_limit_bytes").asLong()).isEqualTo(512L << 20);
+    assertThat(status.get("release").asString()).isEqualTo(Release.NUMBER);
   }
 
   /** Returns standard output. */

@@ -240,6 +240,7 @@ public final class ReaderServer implements AutoCloseable {
             memory,
             resolver,
             fleet,
+            peerConnections,
             storeIdentity,
             requestMetrics,
             () ->

@@ -133,6 +133,11 @@ final class ReaderFleet implements AutoCloseable {
 
   /** Starts a reader without waiting until it is ready. */
   ReaderServer createReader(ReaderSettings settings) {
+    return createReader(settings, key -> storeHook.accept(key));
+  }
+
+  /** As above, with a {@code hook} that replaces {@link #storeHook}. */
+  ReaderServer createReader(ReaderSettings settings, Consumer<String> hook) {
     var reader =
         new ReaderServer(
             settings,
@@ -144,7 +149,7 @@ final class ReaderFleet implements AutoCloseable {
                       InterceptingObjectStore.Operation operation,
                       String key,
                       Supplier<T> request) {
-                    storeHook.accept(key);
+                    hook.accept(key);
                     return request.get();
                   }
                 });

@@ -6,12 +6,15 @@ import static io.roost.reader.TextSocket.encodeCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.client.RoostClient;
+import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.HostPort;
 import io.roost.storage.store.StoreException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -140,10 +143,46 @@ class ReaderServerTest {
       try (var socket = new TextSocket(reader.getAddress())) {
         assertThat(socket.executeCommand("GETBIT", "even", "2"))
             .startsWith("-TRYAGAIN store_unavailable retry_after_ms=");
+        assertThat(socket.executeCommand("PING")).startsWith("-TRYAGAIN store_unavailable");
       }
       fleet.storeHook = _ -> {};
       waitUntil(reader::isReady);
       api.getJson("/v1/contains?q=even&id=2", 200);
+    }
+  }
+
+  @Test
+  void failsOpenOnlyIfNoPeerServes() throws Exception {
+    try (var fleet = new ReaderFleet()) {
+      List<AtomicBoolean> outages = List.of(new AtomicBoolean(), new AtomicBoolean());
+      List<ReaderServer> readers = new ArrayList<>();
+      for (AtomicBoolean isCutOff : outages) {
+        readers.add(
+            fleet.createReader(
+                ReaderFleet.createSettings(new ConnectionOptions("", null), null),
+                _ -> {
+                  if (isCutOff.get()) {
+                    throw new StoreException(StoreException.Kind.UNAVAILABLE, "injected outage");
+                  }
+                }));
+        waitUntil(readers.getLast()::isReady);
+      }
+      ReaderFleet.waitForMembers(readers);
+      var first = new DocumentedApi(readers.getFirst(), "");
+      var last = new DocumentedApi(readers.getLast(), "");
+
+      outages.getLast().set(true);
+      waitUntil(() -> !readers.getLast().isReady());
+      first.getJson("/readyz?fail_open=1", 200);
+      last.getJson("/readyz?fail_open=1", 503);
+
+      outages.getFirst().set(true);
+      waitUntil(() -> !readers.getFirst().isReady());
+      for (DocumentedApi api : List.of(first, last)) {
+        assertThat(api.getJson("/readyz?fail_open=1", 200).path("status").asString())
+            .isEqualTo("stale");
+        api.getJson("/readyz", 503);
+      }
     }
   }
 

@@ -24,11 +24,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "status",
     description = {
-      "Show each reader's freshness, memory and hit ratio.",
+      "Show each reader's freshness, memory, hit ratio and release.",
       "Exits with 1 if a reader does not reply."
     })
 final class StatusCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-22s %-12s %10s %10s %9s %12s %12s %12s %10s";
+  private static final String ROW_FORMAT = "%-22s %-12s %10s %10s %9s %12s %12s %12s %10s %8s";
   private static final String HEADER =
       ROW_FORMAT.formatted(
           "READER",
@@ -39,7 +39,8 @@ final class StatusCommand implements Callable<Integer> {
           "MEMORY MiB",
           "CACHE MiB",
           "CHECKS",
-          "HIT RATIO");
+          "HIT RATIO",
+          "RELEASE");
 
   @Option(names = "--json", description = "Print one JSON object per reader.")
   private boolean printsJson;
@@ -107,7 +108,8 @@ final class StatusCommand implements Callable<Integer> {
             .writeNumberProperty("cache_used_bytes", status.cacheUsedBytes())
             .writeNumberProperty("cache_capacity_bytes", status.cacheCapacityBytes())
             .writeNumberProperty("checks", status.checkCount())
-            .writeNumberProperty("misses", status.missCount());
+            .writeNumberProperty("misses", status.missCount())
+            .writeStringProperty("release", status.release());
       }
     });
   }
@@ -127,9 +129,8 @@ final class StatusCommand implements Callable<Integer> {
         formatUsage(status.residentBytes(), status.memoryLimitBytes()),
         formatUsage(status.cacheUsedBytes(), status.cacheCapacityBytes()),
         status.checkCount(),
-        status.checkCount() == 0
-            ? "-"
-            : "%.2f%%".formatted(100.0 * hitCount / status.checkCount()));
+        status.checkCount() == 0 ? "-" : "%.2f%%".formatted(100.0 * hitCount / status.checkCount()),
+        status.release().isEmpty() ? "-" : status.release());
   }
 
   private static String formatUsage(long usedBytes, long limitBytes) {

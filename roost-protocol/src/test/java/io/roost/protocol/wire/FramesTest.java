@@ -154,7 +154,7 @@ class FramesTest {
 
   @Test
   void roundTripsStatus() {
-    var status = new ReaderStatus("serving", 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    var status = new ReaderStatus("serving", 1, 2, 3, 4, 5, 6, 7, 8, 9, "0.6.0");
     writer.writeStatus(buffer, 1, status);
     assertThat(readReply(Requests.STATUS)).isEqualTo(status);
   }

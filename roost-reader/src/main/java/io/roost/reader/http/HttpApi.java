@@ -127,7 +127,9 @@ public final class HttpApi {
         "GET /v1/segments/{name}", new Route((query, _, exchange) -> getSegment(query, exchange)));
     routes.put("GET /metrics", new Route((_, _, exchange) -> getMetrics(exchange)));
     routes.put("GET /healthz", new Route((_, _, exchange) -> sendStatus(exchange, "alive")));
-    routes.put("GET /readyz", new Route((_, _, exchange) -> getReadiness(exchange)));
+    routes.put(
+        "GET /readyz",
+        new Route((query, _, exchange) -> getReadiness(query, exchange), "fail_open"));
   }
 
   /** Returns the query parameter names of each {@code METHOD path}. */
@@ -245,7 +247,26 @@ public final class HttpApi {
                 services.monitor().renderMetrics()));
   }
 
-  private void getReadiness(Exchange exchange) {
+  private void getReadiness(QueryParameters parameters, Exchange exchange) {
+    if (parameters.getLong("fail_open", 0, 1, 0) == 0) {
+      sendReadiness(exchange);
+      return;
+    }
+    exchange.awaitResult(
+        Operation.OTHER,
+        services
+            .monitor()
+            .detectFleetOutage()
+            .thenApply(isOutage -> {
+              if (!isOutage) {
+                services.monitor().checkReady();
+              }
+              return isOutage ? "stale" : "ready";
+            }),
+        status -> sendStatus(exchange, status));
+  }
+
+  private void sendReadiness(Exchange exchange) {
     services.monitor().checkReady();
     exchange.sendResponse(
         HttpResponses.createJson(json -> {

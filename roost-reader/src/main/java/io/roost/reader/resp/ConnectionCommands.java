@@ -10,6 +10,8 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
+import io.roost.reader.service.ReaderMonitor;
+import io.roost.reader.service.ReaderServices;
 import io.roost.server.AccessToken;
 import io.roost.storage.StoreIdentity;
 import java.util.List;
@@ -24,13 +26,15 @@ final class ConnectionCommands {
   private static final String STORE_USER_PREFIX = "roost-store-";
 
   private final AccessToken token;
+  private final ReaderMonitor monitor;
   private final StoreIdentity storeIdentity;
   private AccessToken.@Nullable Grant grant;
   private int protocolVersion = 2;
 
-  ConnectionCommands(AccessToken token, StoreIdentity storeIdentity) {
-    this.storeIdentity = storeIdentity;
-    this.token = token;
+  ConnectionCommands(ReaderServices services) {
+    this.storeIdentity = services.storeIdentity();
+    this.token = services.token();
+    this.monitor = services.monitor();
     this.grant = token.createGrant(null);
   }
 
@@ -60,6 +64,9 @@ final class ConnectionCommands {
       case "HELLO" -> executeHello(command);
       case "PING", "ECHO" -> {
         command.checkArgumentCount(name.equals("PING") ? 0 : 1, 1);
+        if (name.equals("PING")) {
+          monitor.checkAnswering();
+        }
         yield command.getArgumentCount() == 1
             ? encodeLine("+PONG")
             : encodeString(command.copyArgument(1));

@@ -39,8 +39,7 @@ final class RespSession implements Session {
     this.frontEnd = frontEnd;
     this.connection = connection;
     this.replies = new ReplyQueue(connection, frontEnd.services);
-    this.connectionCommands =
-        new ConnectionCommands(frontEnd.services.token(), frontEnd.services.storeIdentity());
+    this.connectionCommands = new ConnectionCommands(frontEnd.services);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.roost.reader.service;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -11,6 +12,7 @@ import io.roost.cache.disk.DiskFailure;
 import io.roost.cache.disk.DiskStatistics;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.peer.FillStatistics;
+import io.roost.protocol.Release;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.memory.MemoryPlan;
@@ -174,6 +176,15 @@ final class MetricsPage {
         runtime.totalMemory() - runtime.freeMemory());
     Duration cpuTime = process.info().totalCpuDuration().orElse(Duration.ZERO);
     addCounter("process_cpu_seconds", "User and system CPU time", cpuTime.toNanos() / 1e9);
+  }
+
+  void addRelease() {
+    snapshots.add(
+        InfoSnapshot.builder()
+            .name("roost_build")
+            .help("The release of this reader")
+            .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(Labels.of("version", Release.NUMBER)))
+            .build());
   }
 
   void addGauge(String name, String help, Number value) {

@@ -4,9 +4,11 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Release;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +45,12 @@ final class WriterMetrics {
       registerGauge("store_reachable", "1 if the last probe of the store succeeded");
 
   WriterMetrics(LoadAdmission admission) {
+    Info.builder()
+        .name("roost_writer_build_info")
+        .help("The release of this writer")
+        .labelNames("version")
+        .register(registry)
+        .addLabelValues(Release.NUMBER);
     Runtime runtime = Runtime.getRuntime();
     registerCallback("active_loads", "Loads in progress", admission::getActiveCount);
     registerCallback(

@@ -10,6 +10,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.HostPort;
+import io.roost.protocol.Release;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
 import io.roost.server.ServerTls;
@@ -246,6 +247,7 @@ class WriterServerTest {
         Pattern.compile("roost_writer_\\w+")
             .matcher(Files.readString(Path.of("../docs/alerts.yml")));
     assertThat(getPath("/metrics"))
+        .contains("\nroost_writer_build_info{version=\"" + Release.NUMBER)
         .contains(alerted.results().map(match -> "\n" + match.group()).toList());
   }
 
