@@ -69,16 +69,16 @@ groups:
         annotations:
           summary: More than 0.1% of requests are refused.
       - alert: RoostMissRatioHigh
-        # Misses include those that a disk cache serves, so the second factor is the store's share of their reads.
+        # A check probes each of its operands, so single checks are compared with requests and not with probes.
         expr: |
-          sum(rate(roost_cache_misses_total[5m])) / sum(rate(roost_cache_hits_total[5m]) + rate(roost_cache_misses_total[5m]))
-          * sum(rate(roost_store_fetches_total{priority=~"check|batch"}[5m]))
-          / (sum(rate(roost_store_fetches_total{priority=~"check|batch"}[5m])) + (sum(rate(roost_disk_check_reads_total[5m])) or vector(0)))
-          > 0.01
+          sum(rate(roost_cache_remote_misses_total{class="check"}[5m]))
+            > 0.01 * (sum(rate(roost_request_duration_seconds_count{operation="check"}[5m])) - sum(rate(roost_peer_requests_total[5m]))) > 0
+          or sum(rate(roost_cache_remote_misses_total[5m]))
+            > 0.01 * sum(rate(roost_cache_hits_total[5m]) + rate(roost_cache_misses_total[5m]))
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: More than 1% of cache probes wait for the store, so p99 is store latency.
+          summary: More than 1% of checks or of probes miss both memory and disk, so p99 is store latency.
       - alert: RoostStoreThrottled
         expr: sum(rate(roost_store_throttled_requests_total[5m])) > 1
         for: 5m

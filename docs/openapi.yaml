@@ -717,6 +717,39 @@ paths:
                   status: {enum: [ready, stale]}
                   warning: {type: string, description: Present while the store holds no segments.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/top:
+    get:
+      tags: [reader]
+      operationId: getTop
+      summary: List the segments with the most load in the last 30-60 s, over the whole fleet
+      parameters:
+        - name: by
+          in: query
+          description: The sort key.
+          schema: {enum: [misses, checks, bytes], default: misses}
+        - name: limit
+          in: query
+          description: The number of segments.
+          schema: {type: integer, minimum: 1, maximum: 256, default: 20}
+      responses:
+        "200":
+          description: The load of all segments and of the first few, estimated from samples.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/SegmentLoad"
+                unevaluatedProperties: false
+                required:
+                  [readers, unreachable_readers, misses_per_second_at_half_memory, misses_per_second_at_double_memory, segments]
+                properties:
+                  readers: {type: integer, description: The readers that replied.}
+                  unreachable_readers: {type: integer}
+                  misses_per_second_at_half_memory: {type: number}
+                  misses_per_second_at_double_memory: {type: number}
+                  segments:
+                    type: array
+                    items: {$ref: "#/components/schemas/SegmentLoad", required: [segment], properties: {segment: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       tags: [reader, writer]
@@ -901,6 +934,14 @@ components:
         removed: {$ref: "#/components/schemas/Count"}
         added_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
         removed_sample: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Id"}}
+    SegmentLoad:
+      type: object
+      required: [checks_per_second, misses_per_second, remote_misses_per_second, cached_bytes]
+      properties:
+        checks_per_second: {type: number, description: An id counts once for each operand.}
+        misses_per_second: {type: number, description: Those that memory did not answer.}
+        remote_misses_per_second: {type: number, description: Those that waited for a peer or the store.}
+        cached_bytes: {type: integer}
     Explanation:
       type: object
       additionalProperties: false

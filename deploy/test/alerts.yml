@@ -131,7 +131,7 @@ tests:
       - *writer
       - {series: 'roost_cache_misses_total', values: 0+500x59 35000+5000x60}
       - {series: 'roost_cache_hits_total', values: 0+100000x120}
-      - {series: 'roost_store_fetches_total{priority="batch"}', values: 0+100x120}
+      - {series: 'roost_cache_remote_misses_total{class="batch"}', values: 0+500x59 35000+5000x60}
       - {series: 'roost_request_duration_seconds_count{operation="check"}', values: 0+100x120}
     promql_expr_test:
       - *healthy
@@ -145,12 +145,26 @@ tests:
       - *writer
       - {series: 'roost_cache_misses_total', values: 0+5000x120}
       - {series: 'roost_cache_hits_total', values: 0+95000x120}
-      - {series: 'roost_disk_check_reads_total', values: 0+4500x59 265500x60}
-      - {series: 'roost_store_fetches_total{priority="check"}', values: 0+500x59 34500+5000x60}
+      - {series: 'roost_cache_remote_misses_total{class="check"}', values: 0+500x59 34500+5000x60}
     promql_expr_test:
       - *healthy
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 78m
+        exp_samples: [{labels: '{alertname="RoostMissRatioHigh"}', value: 1}]
+  - name: misses of forwarded checks of eight operands rise from 0.5% to 2%, which is 0.25% of probes
+    interval: 1m
+    input_series:
+      - *reader
+      - *writer
+      - {series: 'roost_cache_misses_total', values: 0+50x59 3150+200x60}
+      - {series: 'roost_cache_remote_misses_total{class="check"}', values: 0+50x59 3150+200x60}
+      - {series: 'roost_cache_hits_total', values: 0+80000x120}
+      - {series: 'roost_request_duration_seconds_count{operation="check"}', values: 0+30000x120}
+      - {series: 'roost_peer_requests_total', values: 0+20000x120}
+    promql_expr_test:
+      - *healthy
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 79m
         exp_samples: [{labels: '{alertname="RoostMissRatioHigh"}', value: 1}]
   - name: the store throttles
     interval: 1m

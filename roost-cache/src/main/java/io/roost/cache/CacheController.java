@@ -17,6 +17,7 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.memory.PageStore;
 import io.roost.cache.policy.CacheClock;
 import io.roost.cache.policy.EvictionQueue;
+import io.roost.cache.policy.LoadSampler;
 import io.roost.cache.policy.PageRanker;
 import io.roost.cache.policy.PinWindow;
 import io.roost.cache.policy.Popularity;
@@ -52,6 +53,7 @@ final class CacheController {
   final Popularity popularity;
   final PageRanker ranker;
   final ProbeCounter counter;
+  final LoadSampler sampler;
   final PinWindow missWindow;
   final PinWindow readAheadWindow;
   final PageLoader pageLoader;
@@ -85,13 +87,14 @@ final class CacheController {
         new VersionLifecycle(clock, index, popularity, ranker, queue, pageLoader, directoryLoader);
     missWindow = createWindow(Feature.RECENCY_WINDOWS, MISS_WINDOW_SHARE, MISS_WINDOW_SECONDS);
     readAheadWindow = createWindow(Feature.READ_AHEAD, READ_AHEAD_SHARE, READ_AHEAD_SECONDS);
+    sampler = new LoadSampler(index, ranker);
     counter =
         new ProbeCounter(
             clock,
             index,
             popularity,
-            new ReadAhead(
-                clock, readAheadWindow, missWindow, versions.prefetcher::loadPinnedPages));
+            new ReadAhead(clock, readAheadWindow, missWindow, versions.prefetcher::loadPinnedPages),
+            sampler);
     importer =
         new PageImporter(
             this, createWindow(Feature.RECENCY_WINDOWS, SCAN_WINDOW_SHARE, SCAN_WINDOW_SECONDS));
@@ -217,6 +220,7 @@ final class CacheController {
     probes.drainPages(counter::countNewProbes);
     diskLoader.countSingleProbes();
     clock.advanceTick(hasProbes);
+    sampler.advanceTick(clock.getTick());
     counter.drainOutdatedVersions(versions::rateVersion);
     missWindow.unpinExpiredPages();
     readAheadWindow.unpinExpiredPages();

@@ -4,6 +4,8 @@ package io.roost.cache;
 public record CacheStatistics(
     long hitCount,
     long missCount,
+    long remoteCheckMissCount,
+    long remoteBatchMissCount,
     long cachedBytes,
     long capacityBytes,
     long metadataBytes,

@@ -15,6 +15,7 @@ import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
+import io.roost.protocol.wire.TopSegments;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -47,6 +48,8 @@ public final class SegmentCache {
   private final Object controllerLock = new Object();
   private final LongAdder hitCount = new LongAdder();
   private final LongAdder missCount = new LongAdder();
+  private final LongAdder remoteCheckMissCount = new LongAdder();
+  private final LongAdder remoteBatchMissCount = new LongAdder();
   private final PageStore store;
   final Executor cacheThread;
   final CacheController controller;
@@ -133,8 +136,16 @@ public final class SegmentCache {
    */
   public CompletableFuture<Boolean> load(SegmentVersion version, int id) {
     missCount.increment();
+    controller.sampler.recordMisses(version, id, 1);
     return controller.diskLoader.load(
-        version, id, () -> submit(result -> controller.answerMiss(version, id, result)));
+        version,
+        id,
+        () ->
+            submitLoad(
+                version,
+                1,
+                remoteCheckMissCount,
+                result -> controller.answerMiss(version, id, result)));
   }
 
   /**
@@ -144,10 +155,18 @@ public final class SegmentCache {
    */
   public CompletableFuture<boolean[]> loadAll(SegmentVersion version, int[] sortedIds) {
     missCount.add(sortedIds.length);
+    if (sortedIds.length > 0) {
+      controller.sampler.recordMisses(version, sortedIds[sortedIds.length / 2], sortedIds.length);
+    }
     return controller.diskLoader.loadAll(
         version,
         sortedIds,
-        ids -> submit(result -> controller.batchLoader.startLoad(version, ids, result)));
+        ids ->
+            submitLoad(
+                version,
+                ids.length,
+                remoteBatchMissCount,
+                result -> controller.batchLoader.startLoad(version, ids, result)));
   }
 
   /** Estimates what a {@link #load} of {@code id} would cost now. Takes no lock. */
@@ -339,11 +358,20 @@ public final class SegmentCache {
     return store.getResidentBytes();
   }
 
+  /**
+   * Returns this reader's part of {@code roost top}. It visits every page, on the caller's thread.
+   */
+  public TopSegments summarizeLoad(TopSegments.Order order) {
+    return controller.sampler.summarizeLoad(order, store.getCapacityBytes());
+  }
+
   public CacheStatistics getStatistics() {
     EvictionQueue queue = controller.queue;
     return new CacheStatistics(
         hitCount.sum(),
         missCount.sum(),
+        remoteCheckMissCount.sum(),
+        remoteBatchMissCount.sum(),
         queue.getCachedBytes(),
         store.getCapacityBytes(),
         controller.metadataBudget.getUsedBytes(),
@@ -357,7 +385,10 @@ public final class SegmentCache {
   }
 
   /** Runs {@code task} on the cache thread, with the returned future for it to complete. */
-  private <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> task) {
+  private <T> CompletableFuture<T> submitLoad(
+      SegmentVersion version, int idCount, LongAdder counter, Consumer<CompletableFuture<T>> task) {
+    counter.add(idCount);
+    controller.sampler.recordRemoteMisses(version, idCount);
     var result = new CompletableFuture<T>();
     cacheThread.execute(() -> {
       try {

@@ -61,7 +61,8 @@ public final class Main {
               "memberships",
               "split",
               "warm",
-              "status"),
+              "status",
+              "top"),
           new CommandGroup(
               "io.roost.cli.admin",
               "list",

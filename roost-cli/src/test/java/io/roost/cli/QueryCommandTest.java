@@ -93,6 +93,16 @@ class QueryCommandTest {
   }
 
   @Test
+  void topPrintsTheLoadAndTheEstimates() {
+    runCommand(0, "contains", "vip", "7");
+    assertThat(runCommand(0, "top", "--by=bytes")).contains("  vip", "at twice the memory");
+    assertThat(runCommand(0, "top", "--json"))
+        .contains("\"segment\":\"vip\",\"checks_per_second\":");
+    assertThat(runCommand(2, "top", "--by=size")).isEmpty();
+    assertThat(runCommand(2, "top", "--limit=0")).isEmpty();
+  }
+
+  @Test
   void warmPrintsTheCachedShare() {
     assertThat(runCommand(0, "warm", "vip", "--for", "90s")).isEqualTo("100% cached");
     assertThat(runCommand(2, "warm", "vip", "--for", "2h")).isEmpty();

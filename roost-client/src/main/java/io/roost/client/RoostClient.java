@@ -17,6 +17,7 @@ import io.roost.protocol.WarmStatus;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReaderStatus;
 import io.roost.protocol.wire.Requests;
+import io.roost.protocol.wire.TopSegments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -243,6 +244,11 @@ public final class RoostClient implements AutoCloseable {
   public CompletableFuture<ReaderStatus> getStatusAsync(HostPort address) {
     return pool.getEndpoint(address)
         .send(Requests.STATUS, Duration.ofNanos(dispatcher.checkTimeoutNanos));
+  }
+
+  /** Returns the whole fleet's load of the last minute, with the first {@code limit} segments. */
+  public TopSegments getTop(TopSegments.Order order, int limit) {
+    return awaitResult(dispatcher.sendControlRequest(Requests.createTop(order, limit, true)));
   }
 
   /** Fails the queries in flight and stops the I/O threads, without waiting for either. */

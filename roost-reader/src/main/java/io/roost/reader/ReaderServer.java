@@ -43,6 +43,7 @@ import io.roost.reader.service.ReaderStatistics;
 import io.roost.reader.service.RequestMetrics;
 import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
+import io.roost.reader.service.TopService;
 import io.roost.reader.service.WarmService;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.VirtualThreads;
@@ -271,12 +272,14 @@ public final class ReaderServer implements AutoCloseable {
     Catalog catalog = Catalog.of(resolver);
     fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));
     var scanRunner = new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher);
+    Executor background = startBackgroundThread();
     return new ReaderServices(
         resolver,
         cache,
         checks,
         scanRunner,
         new WarmService(new CacheWarmer(cache), scanRunner, fleet, peerConnections),
+        new TopService(cache, fleet, peerConnections, background),
         admission,
         fills,
         fleet,
@@ -285,7 +288,7 @@ public final class ReaderServer implements AutoCloseable {
         requestMetrics,
         monitor,
         memoryMonitor,
-        startBackgroundThread());
+        background);
   }
 
   private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {

@@ -17,6 +17,7 @@ import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
+import io.roost.protocol.wire.TopSegments;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -95,6 +96,7 @@ class ReaderRightsTest {
       TOKEN GET /v1/segments
       TOKEN GET /v1/memberships?id=6
       MONITORING GET /metrics
+      MONITORING GET /v1/top
       TOKEN GET /healthz
       TOKEN GET /readyz
       """;
@@ -131,6 +133,8 @@ class ReaderRightsTest {
           new NativeRow(Requirement.TOKEN, _ -> Requests.createAssignment(Assignment.EMPTY)),
           new NativeRow(Requirement.TOKEN, _ -> Requests.createList("", "")),
           new NativeRow(Requirement.MONITORING, _ -> Requests.STATUS),
+          new NativeRow(
+              Requirement.MONITORING, _ -> Requests.createTop(TopSegments.Order.MISSES, 1, true)),
           new NativeRow(Requirement.READ, query -> Requests.createContains(query, 6)),
           new NativeRow(Requirement.READ, query -> Requests.createContains(query, 6, 7)),
           new NativeRow(Requirement.READ, query -> Requests.createMergedChecks(query, 6, 7)),

@@ -119,6 +119,7 @@ public final class CacheSimulator {
     %sMisses by kind of check, %%: %s
     Misses by 10 s, %%: %s
     Cache in use by 10 s, %%: %s
+    Misses/s in roost top at the end: %.1f, or %.1f at half and %.1f at twice the memory
     """
         .formatted(
             100 * computeBound(1 - settings.copyShare()),
@@ -133,7 +134,10 @@ public final class CacheSimulator {
                             kind.name().toLowerCase(Locale.ROOT), 100 * roost.getMissRatio(kind)))
                 .collect(Collectors.joining(", ")),
             formatPercentages("%.2f", roost.getWindowMissRatios()),
-            formatPercentages("%.0f", roost.getWindowFillRatios()));
+            formatPercentages("%.0f", roost.getWindowFillRatios()),
+            roost.top.total().missRate(),
+            roost.top.missRateAtHalfMemory(),
+            roost.top.missRateAtDoubleMemory());
   }
 
   private static String formatPercentages(String format, double[] ratios) {

@@ -9,6 +9,7 @@ import io.roost.bench.workload.SyntheticSegment;
 import io.roost.bench.workload.Traffic;
 import io.roost.bench.workload.TrafficModel;
 import io.roost.cache.CacheSettings;
+import io.roost.protocol.wire.TopSegments;
 import io.roost.simulation.cluster.ClusterSettings;
 import io.roost.simulation.cluster.ModelObject;
 import io.roost.simulation.cluster.SimulatedCatalog;
@@ -87,6 +88,13 @@ final class ClusterReplay extends Replay {
   @Override
   ReplayStatistics replayTraffic(int shardCount) {
     super.replayTraffic(shardCount).counters = cluster.takeCounters();
+    statistics.top =
+        TopSegments.sum(
+            cluster.listReaders().stream()
+                .flatMap(reader -> reader.summarizeLoad().stream())
+                .toList(),
+            TopSegments.Order.MISSES,
+            0);
     return statistics;
   }
 

@@ -4,6 +4,7 @@ import io.roost.bench.driver.Scenario;
 import io.roost.bench.report.Formats;
 import io.roost.bench.workload.CheckKind;
 import io.roost.cache.CacheStatistics;
+import io.roost.protocol.wire.TopSegments;
 import io.roost.simulation.cluster.ClusterCounters;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -18,6 +19,8 @@ public final class ReplayStatistics {
 
   /** A design without a cluster counts only its reads. */
   ClusterCounters counters;
+
+  TopSegments top = TopSegments.UNREACHABLE;
 
   private final SimulationSettings settings;
   private final DoubleSummaryStatistics[] fillByWindow;

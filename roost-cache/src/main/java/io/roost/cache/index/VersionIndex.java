@@ -173,6 +173,11 @@ public final class VersionIndex {
     return budget.getFreeBytes() >= PageTable.getMaxEntryBytes(version.object());
   }
 
+  /** Returns a view that any thread may iterate over. */
+  public Iterable<CachedVersion> getNewestVersions() {
+    return newestVersions.values();
+  }
+
   public List<CachedVersion> listVersions() {
     return listWithOlder(newestVersions.values());
   }

@@ -186,15 +186,28 @@ public final class PageRanker {
         table.getLength(entry), table.getCardinality(entry), table.getKeySpan(entry), chunkCount);
   }
 
-  /** Assumes that the object's ids are evenly spread over full pages. */
   private int estimateOmittedLength(CachedVersion version, int entry) {
-    ObjectDescriptor object = version.version.object();
+    return (int)
+        Math.ceil(estimateCompression(version.version.object()) * version.table.getLength(entry));
+  }
+
+  /** Returns the rank of a page with these keys and no hits of its own. Any thread may call it. */
+  int getSharedRank(CachedVersion version, int firstKey, int lastKey) {
+    double weight = Popularity.getWeight(version.history, firstKey, lastKey, 1);
+    return EvictionQueue.getRank(
+        version.history.rateDensity * weight / estimateCompression(version.version.object()));
+  }
+
+  /**
+   * Returns cached bytes per stored byte, if the object's ids are evenly spread over full pages.
+   */
+  double estimateCompression(ObjectDescriptor object) {
     int pageCount = Math.ceilDiv(object.length(), Page.MAX_LENGTH);
     int keySpan = Math.ceilDiv(object.lastKey() - object.firstKey() + 1, pageCount);
     int cardinality = Math.clamp(object.cardinality() / pageCount, 1, Integer.MAX_VALUE);
     double cachedBytes =
         (double) pageCount
             * settings.getCachedLength(object.length() / pageCount, cardinality, keySpan, keySpan);
-    return (int) Math.ceil(cachedBytes * version.table.getLength(entry) / object.length());
+    return cachedBytes / object.length();
   }
 }

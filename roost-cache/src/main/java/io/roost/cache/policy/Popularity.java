@@ -81,7 +81,7 @@ public final class Popularity {
   }
 
   /** Returns {@code length} times the mean share of the keys. */
-  private static double getWeight(VersionHistory history, int firstKey, int lastKey, int length) {
+  static double getWeight(VersionHistory history, int firstKey, int lastKey, int length) {
     return length * history.keyWeights.getShare(firstKey, lastKey) / (lastKey + 1 - firstKey);
   }
 

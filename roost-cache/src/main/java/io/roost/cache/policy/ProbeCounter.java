@@ -63,13 +63,19 @@ public final class ProbeCounter {
   private final VersionIndex index;
   private final Popularity popularity;
   private final ReadAhead readAhead;
+  private final LoadSampler sampler;
   private final SequencedSet<CachedVersion> outdatedVersions = new LinkedHashSet<>();
   private final KeySample.Sampler rangeKeys = new KeySample.Sampler();
   private final KeySample.Sampler pageKeys = new KeySample.Sampler();
   private Map<String, Load> loads = new HashMap<>();
 
   public ProbeCounter(
-      CacheClock clock, VersionIndex index, Popularity popularity, ReadAhead readAhead) {
+      CacheClock clock,
+      VersionIndex index,
+      Popularity popularity,
+      ReadAhead readAhead,
+      LoadSampler sampler) {
+    this.sampler = sampler;
     this.clock = clock;
     this.index = index;
     this.popularity = popularity;
@@ -112,7 +118,7 @@ public final class ProbeCounter {
   /** Reports probes that have been announced, which do not show that the version is in use. */
   public void reportAnnouncedLoad(CachedVersion version, int probeCount) {
     int lastProbeTick = version.lastProbeTick;
-    reportLoad(version, probeCount, probeCount);
+    addLoad(version, probeCount, probeCount);
     version.lastProbeTick = lastProbeTick;
   }
 
@@ -161,6 +167,11 @@ public final class ProbeCounter {
 
   /** Adds probes to the load report alone. */
   public void reportLoad(CachedVersion version, int probeCount, float spreadCount) {
+    sampler.recordProbes(version.version.segment(), probeCount);
+    addLoad(version, probeCount, spreadCount);
+  }
+
+  private void addLoad(CachedVersion version, int probeCount, float spreadCount) {
     version.lastProbeTick = clock.getTick();
     Load load = loads.get(version.version.segment());
     if (load == null && loads.size() < MAX_REPORTED_SEGMENT_COUNT) {

@@ -25,5 +25,7 @@ public enum FrameType {
   /** Some operands of some ids of a check, between readers. */
   CONTAINS_PART,
   /** Segment names, as many as one expression can hold. */
-  LIST
+  LIST,
+  /** The segments with the highest load. */
+  TOP
 }

@@ -101,6 +101,12 @@ public final class ReplyWriter {
     Frames.endFrame(output, frameOffset);
   }
 
+  public void writeTop(ByteBuf output, int requestId, TopSegments top) {
+    int frameOffset = beginReply(output, requestId);
+    top.writeTo(output);
+    Frames.endFrame(output, frameOffset);
+  }
+
   public void writePeerMessage(ByteBuf output, int requestId, byte[] message) {
     int frameOffset = beginReply(output, requestId);
     Frames.endFrame(output.writeBytes(message), frameOffset);

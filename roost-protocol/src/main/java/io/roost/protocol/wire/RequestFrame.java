@@ -76,6 +76,7 @@ public final class RequestFrame {
       case HELLO -> validateHello();
       case MEMBER_LIST -> skipLongField();
       case LIST -> validateList();
+      case TOP -> skipLongField();
       case PING, CANCEL, STATUS, PEER_MESSAGE, FILL -> {}
       case REPLY, ERROR -> throw Arguments.createError("frame type " + type + " is not a request");
     }
@@ -308,6 +309,11 @@ public final class RequestFrame {
   /** Returns the unvalidated id limit of PAGE or part count of SPLIT. */
   public int getLimit() {
     return buffer.getIntLE(bodyOffset + Frames.RANGE_LENGTH);
+  }
+
+  /** Returns the unvalidated number of segments of TOP. */
+  public long getTopLimit() {
+    return buffer.getLongLE(bodyOffset - Long.BYTES);
   }
 
   /** Returns the unvalidated duration of WARM. */

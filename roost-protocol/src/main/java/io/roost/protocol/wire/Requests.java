@@ -74,6 +74,15 @@ public final class Requests {
         payload -> readList(payload, Frames::readString));
   }
 
+  public static Request<TopSegments> createTop(
+      TopSegments.Order order, int limit, boolean includesPeers) {
+    return new ControlRequest<>(
+        FrameType.TOP,
+        includesPeers ? 0 : Frames.NO_FORWARD_FLAG,
+        output -> output.writeLongLE(limit).writeCharSequence(order.formatName(), UTF_8),
+        TopSegments::readFrom);
+  }
+
   public static Request<byte[]> createPeerMessage(byte[] message) {
     Arguments.checkRange("message length", message.length, 0, Frames.MAX_REQUEST_PAYLOAD_LENGTH);
     return new ControlRequest<>(
@@ -262,8 +271,17 @@ public final class Requests {
   }
 
   private record ControlRequest<T>(
-      FrameType type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder)
+      FrameType type, int flags, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder)
       implements Request<T> {
+    ControlRequest(FrameType type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+      this(type, 0, encoder, decoder);
+    }
+
+    @Override
+    public int getFlags() {
+      return flags;
+    }
+
     @Override
     public FrameType getType() {
       return type;

@@ -125,6 +125,10 @@ public final class HttpApi {
             (query, _, exchange) -> listSegments(query, exchange), "prefix", "limit", "cursor"));
     routes.put(
         "GET /v1/segments/{name}", new Route((query, _, exchange) -> getSegment(query, exchange)));
+    routes.put(
+        "GET /v1/top",
+        new Route(
+            (query, _, exchange) -> TopEndpoint.getTop(services, query, exchange), "by", "limit"));
     routes.put("GET /metrics", new Route((_, _, exchange) -> getMetrics(exchange)));
     routes.put("GET /healthz", new Route((_, _, exchange) -> sendStatus(exchange, "alive")));
     routes.put(

@@ -13,6 +13,7 @@ import io.roost.cache.disk.DiskStatistics;
 import io.roost.cache.load.RangeFetcher;
 import io.roost.cache.peer.FillStatistics;
 import io.roost.protocol.Release;
+import io.roost.protocol.RequestClass;
 import io.roost.query.check.CheckStatistics;
 import io.roost.query.fetch.FetchStatistics;
 import io.roost.query.memory.MemoryPlan;
@@ -41,6 +42,15 @@ final class MetricsPage {
     CacheStatistics cache = statistics.cache();
     addCounter("roost_cache_hits", "Probes answered from the cache", cache.hitCount());
     addCounter("roost_cache_misses", "Probes that waited for a read", cache.missCount());
+    addCounters(
+        "roost_cache_remote_misses",
+        "Misses that waited for a peer or the store",
+        "class",
+        new RequestClass[] {RequestClass.CHECK, RequestClass.BATCH},
+        type ->
+            type == RequestClass.CHECK
+                ? cache.remoteCheckMissCount()
+                : cache.remoteBatchMissCount());
     addCounter("roost_cache_evictions", "Pages evicted", cache.evictionCount());
     addCounter("roost_cache_prefetched_bytes", "Bytes prefetched", cache.prefetchedBytes());
     addCounter(
@@ -65,7 +75,7 @@ final class MetricsPage {
         versions.regressionCount());
 
     addFetchStatistics(statistics.fetches());
-    // An alert uses this counter, so every reader has it.
+    // The dashboard uses this counter, so every reader has it.
     addCounter(
         "roost_disk_check_reads",
         "Disk reads that checks waited for",

@@ -26,6 +26,7 @@ public record ReaderServices(
     CheckEngine checks,
     ScanRunner scans,
     WarmService warming,
+    TopService top,
     AdmissionController admission,
     PeerFills fills,
     FleetDriver fleet,

@@ -14,6 +14,7 @@ import io.roost.protocol.wire.FrameType;
 import io.roost.protocol.wire.Frames;
 import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
+import io.roost.protocol.wire.TopSegments;
 import io.roost.query.admission.Overload;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
@@ -213,7 +214,7 @@ final class NativeSession implements Session {
     int requestId = frame.getRequestId();
     switch (frame.getType()) {
       case CONTAINS_PART, PEER_MESSAGE, FILL -> getPrincipal().checkPeer();
-      case STATUS -> getPrincipal().checkMonitoring();
+      case STATUS, TOP -> getPrincipal().checkMonitoring();
       default -> {}
     }
     switch (frame.getType()) {
@@ -234,6 +235,17 @@ final class NativeSession implements Session {
                 getPrincipal(), frame.getExpressionText(), startAfter, Expression.MAX_OPERANDS),
             (output, names) -> replies.writeNames(output, requestId, names));
       }
+      case TOP ->
+          replyLater(
+              requestId,
+              Operation.OTHER,
+              services
+                  .top()
+                  .getTop(
+                      TopSegments.Order.parse(frame.sliceBody().toString(UTF_8)),
+                      frame.getTopLimit(),
+                      frame.isForwardingAllowed()),
+              (output, top) -> replies.writeTop(output, requestId, top));
       case PING -> replies.writeEmpty(connection.getOutput(), requestId);
       case CANCEL -> pendingWork.cancelRequest(requestId);
       case MEMBER_LIST ->

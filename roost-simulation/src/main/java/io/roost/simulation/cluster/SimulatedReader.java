@@ -10,6 +10,7 @@ import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.Topology;
+import io.roost.protocol.wire.TopSegments;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.fleet.Catalog;
 import io.roost.reader.fleet.DataPlane;
@@ -107,6 +108,10 @@ public final class SimulatedReader implements Catalog {
 
   public Optional<CacheStatistics> getCacheStatistics() {
     return Optional.ofNullable(cache).map(SegmentCache::getStatistics);
+  }
+
+  public Optional<TopSegments> summarizeLoad() {
+    return Optional.ofNullable(cache).map(real -> real.summarizeLoad(TopSegments.Order.MISSES));
   }
 
   /** As SIGKILL. */
