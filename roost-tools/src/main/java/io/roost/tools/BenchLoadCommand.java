@@ -1,16 +1,14 @@
 package io.roost.tools;
 
-import io.roost.bench.driver.DatasetLoader;
-import io.roost.bench.driver.SegmentWriter;
+import io.roost.bench.driver.StagedSegmentWriter;
 import io.roost.bench.workload.Dataset;
 import io.roost.cli.options.StoreOptions;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(
     name = "load",
-    description = "Publishes one shard of a generated dataset to a running test store.",
+    description = "Loads one shard of a generated dataset into a running, empty test store.",
     sortOptions = false,
     abbreviateSynopsis = true)
 final class BenchLoadCommand implements Runnable {
@@ -21,8 +19,7 @@ final class BenchLoadCommand implements Runnable {
   @Override
   public void run() {
     var dataset = new Dataset(data.createSettings());
-    try (SegmentWriter writer = SegmentWriter.open(store.getLocation(), List.of(), null)) {
-      DatasetLoader.loadShard(dataset.getSegments(), shard.getShard(), writer, System.err::println);
-    }
+    StagedSegmentWriter.loadShard(
+        store.getLocation(), dataset.getSegments(), shard.getShard(), System.err::println);
   }
 }
