@@ -4,6 +4,7 @@ import io.roost.bench.driver.Fleet;
 import io.roost.bench.driver.LoadDriver;
 import io.roost.bench.driver.LocalProcesses;
 import io.roost.bench.driver.Scenario;
+import io.roost.bench.driver.Shard;
 import io.roost.bench.driver.Task;
 import io.roost.bench.report.Formats;
 import io.roost.bench.report.ResultFiles;
@@ -66,8 +67,20 @@ final class BenchDriveCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "TASK",
       description =
-          "checks, publishes, counts, monitor. Each of the last three belongs to one driver. Default: all for shard 0, checks for the others.")
+          "checks, publishes, counts, monitor. Each of the last two belongs to one driver. Default: all for shard 0, checks for the others.")
   private @Nullable Set<Task> tasks;
+
+  @Option(
+      names = "--publishers",
+      paramLabel = "N",
+      description = "Number of drivers with the task publishes. Default: 1.")
+  private int publisherCount = 1;
+
+  @Option(
+      names = "--publisher",
+      paramLabel = "INDEX",
+      description = "Which of them this is, from 0. Default: 0.")
+  private int publisherIndex;
 
   @Option(
       names = "--start-at",
@@ -110,6 +123,7 @@ final class BenchDriveCommand implements Callable<Integer> {
             fleet,
             tasks == null ? defaultTasks : tasks,
             shardIndex,
+            new Shard(publisherIndex, publisherCount),
             scenarios,
             progress)) {
       Instant start =

@@ -39,6 +39,7 @@ public final class LoadDriver implements AutoCloseable {
   private final Map<Scenario, ColdCampaigns> coldCampaigns = new HashMap<>();
   private final Set<Task> tasks;
   private final int shardIndex;
+  private final Shard publishShard;
   private final RoostClient countClient;
   private final List<DriverClients> drivers = new ArrayList<>();
   private final ReaderHttpClient http;
@@ -53,12 +54,14 @@ public final class LoadDriver implements AutoCloseable {
       Fleet fleet,
       Set<Task> tasks,
       int shardIndex,
+      Shard publishShard,
       List<Scenario> scenarios,
       Consumer<String> progress) {
     this.settings = settings;
     this.traffic = traffic;
     this.tasks = tasks;
     this.shardIndex = shardIndex;
+    this.publishShard = publishShard;
     this.fleet = fleet;
     this.scenarios = scenarios;
     this.progress = progress;
@@ -123,7 +126,7 @@ public final class LoadDriver implements AutoCloseable {
           Formats.formatName(task),
           switch (task) {
             case CHECKS -> () -> drivers.forEach(driver -> startDriver(run, driver));
-            case PUBLISHES -> () -> publishes.startPublishes(traffic.getPublishes(run.endNanos));
+            case PUBLISHES -> () -> publishes.startPublishes(listPublishes(run));
             case COUNTS -> () -> counts.startCounts(traffic.getCounts(run.endNanos));
             case MONITOR -> () -> startMonitor(run);
           });
@@ -177,6 +180,13 @@ public final class LoadDriver implements AutoCloseable {
                 process.getName() + " has exited: see " + process.getLogFile()));
     run.verifier.finishCounts();
     return result;
+  }
+
+  /** Each segment has one publisher, because a version's content depends on its number. */
+  private List<Publish> listPublishes(RunContext run) {
+    return traffic.getPublishes(run.endNanos).stream()
+        .filter(each -> each.segment().getIndex() % publishShard.count() == publishShard.index())
+        .toList();
   }
 
   private void startDriver(RunContext run, DriverClients driver) {

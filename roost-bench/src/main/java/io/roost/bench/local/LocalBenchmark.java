@@ -5,6 +5,7 @@ import io.roost.bench.driver.Fleet;
 import io.roost.bench.driver.LoadDriver;
 import io.roost.bench.driver.LocalProcesses;
 import io.roost.bench.driver.Scenario;
+import io.roost.bench.driver.Shard;
 import io.roost.bench.driver.Task;
 import io.roost.bench.driver.Zones;
 import io.roost.bench.report.RunResult;
@@ -66,7 +67,7 @@ public record LocalBenchmark(
           local.getAddresses(processes, echoServers.stream().map(StubServer::getAddress).toList());
       try (var driver =
           new LoadDriver(
-              settings, traffic, fleet, EnumSet.allOf(Task.class), 0, scenarios, progress)) {
+              settings, traffic, fleet, EnumSet.allOf(Task.class), 0, Shard.WHOLE, scenarios, progress)) {
         return driver.runTasks(
             Collections.max(List.of(discovered, driver.getEarliestStart())), processes);
       }

@@ -5,6 +5,7 @@ import io.roost.storage.store.StoreException.Kind;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents several test store processes as one store, with no proxy in the data path.
@@ -40,6 +42,7 @@ final class ShardedObjectStore implements ObjectStore {
       List.of(HASHED_PREFIX, "catalog/snapshots/");
   private static final String STRIPE_MARKER = " stripe=";
   private static final String LENGTH_MARKER = " length=";
+  private static final Duration CLOCK_COMPARISON_INTERVAL = Duration.ofSeconds(30);
   private static final Thread UNSTARTED_THREAD = VirtualThreads.createUnstarted(() -> {});
 
   /** The part of a ranged read that one shard serves. */
@@ -50,7 +53,11 @@ final class ShardedObjectStore implements ObjectStore {
     }
   }
 
+  /** The shard whose clock was the earliest when it showed {@code time}. */
+  private record EarliestClock(ObjectStore shard, Instant time) {}
+
   private final List<ObjectStore> shards;
+  private volatile @Nullable EarliestClock earliestClock;
 
   ShardedObjectStore(List<ObjectStore> shards) {
     this.shards = List.copyOf(shards);
@@ -277,11 +284,24 @@ final class ShardedObjectStore implements ObjectStore {
     }
   }
 
+  /**
+   * Reads the earliest clock, which overstates no object's age. Every publish calls this, so the
+   * other shards are read only when that clock has moved by {@link #CLOCK_COMPARISON_INTERVAL}.
+   */
   @Override
   public Instant getStoreTime() {
-    // The earliest clock overstates no object's age.
-    return Collections.min(
-        ParallelRequests.callAll(shards.size(), i -> shards.get(i).getStoreTime()));
+    EarliestClock known = earliestClock;
+    if (known != null) {
+      Instant time = known.shard().getStoreTime();
+      if (Duration.between(known.time(), time).abs().compareTo(CLOCK_COMPARISON_INTERVAL) < 0) {
+        return time;
+      }
+    }
+    List<Instant> times =
+        ParallelRequests.callAll(shards.size(), i -> shards.get(i).getStoreTime());
+    Instant earliest = Collections.min(times);
+    earliestClock = new EarliestClock(shards.get(times.indexOf(earliest)), earliest);
+    return earliest;
   }
 
   @Override

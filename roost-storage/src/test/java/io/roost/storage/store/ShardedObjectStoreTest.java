@@ -2,7 +2,10 @@ package io.roost.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -68,5 +71,26 @@ class ShardedObjectStoreTest extends ObjectStoreContract {
     store.put("data/large", content, WriteCondition.NONE);
 
     assertThat(readRange(store, "data/large", 0, content.length)).isEqualTo(content);
+  }
+
+  @Test
+  void storeTimeIsTheEarliestClockAndSeldomReadsTheOthers() {
+    var earlyTime = new AtomicReference<>(Instant.ofEpochSecond(100));
+    var otherTime = new AtomicReference<>(Instant.ofEpochSecond(200));
+    var otherReadCount = new AtomicInteger();
+    ObjectStore other =
+        new InMemoryObjectStore(() -> {
+          otherReadCount.incrementAndGet();
+          return otherTime.get();
+        });
+    var sharded = new ShardedObjectStore(List.of(other, new InMemoryObjectStore(earlyTime::get)));
+
+    assertThat(sharded.getStoreTime()).isEqualTo(earlyTime.get());
+    earlyTime.set(Instant.ofEpochSecond(129));
+    assertThat(sharded.getStoreTime()).isEqualTo(earlyTime.get());
+    assertThat(otherReadCount).hasValue(1);
+
+    earlyTime.set(Instant.ofEpochSecond(3_700));
+    assertThat(sharded.getStoreTime()).isEqualTo(otherTime.get());
   }
 }
