@@ -106,9 +106,11 @@ class BenchProcessTest {
       String progress =
           runCommands(
               cluster,
-              drive + " --shard=0 --tasks=checks,publishes --publishers=2 --publisher=1 --result=first",
+              drive
+                  + " --shard=0 --tasks=checks,publishes --publishers=2 --publisher=1 --result=first",
               drive + " --shard=1 --result=second",
-              drive + " --tasks=publishes,counts,monitor --publishers=2 --scenario=cold-count --result=control");
+              drive
+                  + " --tasks=publishes,counts,monitor --publishers=2 --scenario=cold-count --result=control");
       String report = runCommands(cluster, "bench report first second control");
 
       assertThat(progress).containsPattern("Warmed the driver with [1-9]");

@@ -67,7 +67,14 @@ public record LocalBenchmark(
           local.getAddresses(processes, echoServers.stream().map(StubServer::getAddress).toList());
       try (var driver =
           new LoadDriver(
-              settings, traffic, fleet, EnumSet.allOf(Task.class), 0, Shard.WHOLE, scenarios, progress)) {
+              settings,
+              traffic,
+              fleet,
+              EnumSet.allOf(Task.class),
+              0,
+              Shard.WHOLE,
+              scenarios,
+              progress)) {
         return driver.runTasks(
             Collections.max(List.of(discovered, driver.getEarliestStart())), processes);
       }
