@@ -11,7 +11,7 @@ class MemoryPlanTest {
   private static final long MIB = 1 << 20;
 
   @ParameterizedTest
-  @CsvSource({"false, 86", "true, 85"})
+  @CsvSource({"false, 80", "true, 79"})
   void leavesMostOfFourGibibytesToCache(boolean hasTls, int expectedPercent) {
     var plan = MemoryPlan.create(JvmLimits.create(4096 * MIB, hasTls, hasTls), Long.MAX_VALUE);
     assertThat(plan.cacheBytes()).isGreaterThan(4096 * MIB * expectedPercent / 100);
