@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * allocates nothing.
  *
  * <p>An entry lies within {@link #PROBE_LENGTH} slots of its hash. Lookups read the slots without
- * locking, which is safe because entries are immutable. Eviction ignores recency: parsing an
- * evicted expression again is cheaper than recording every hit.
+ * locking, which is safe because entries are immutable. Eviction follows the CLOCK algorithm, in
+ * which only an entry's first hit in a round writes.
  *
  * <p>An HTTP or RESP client writes its last-seen versions into the text, so each publish adds an
  * expression and leaves an obsolete one. Those are evicted first, in order of insertion, while they
@@ -39,6 +39,7 @@ final class ExpressionCache {
   private record Entry(int hash, byte[] text, PreparedExpression prepared, int weight) {}
 
   private final @Nullable Entry[] slots;
+  private final boolean[] isReferenced;
   private final long capacityBytes;
 
   // Guarded by the monitor.
@@ -52,6 +53,7 @@ final class ExpressionCache {
     long entryCount = capacityBytes / (ENTRY_BYTES + OPERAND_BYTES);
     this.slots =
         new Entry[4 * Integer.highestOneBit(Math.clamp(entryCount, PROBE_LENGTH, 1 << 22))];
+    this.isReferenced = new boolean[slots.length];
   }
 
   /** Returns the expression in {@code source[offset, offset + length)}, parsing it if needed. */
@@ -60,10 +62,14 @@ final class ExpressionCache {
     checksum.update(source, offset, length);
     int hash = (int) checksum.getValue();
     for (int i = 0; i < PROBE_LENGTH; i++) {
-      Entry entry = slots[getSlotIndex(hash + i)];
+      int slotIndex = getSlotIndex(hash + i);
+      Entry entry = slots[slotIndex];
       if (entry != null
           && entry.hash == hash
           && Arrays.equals(entry.text, 0, entry.text.length, source, offset, offset + length)) {
+        if (!isReferenced[slotIndex]) {
+          isReferenced[slotIndex] = true;
+        }
         return entry.prepared;
       }
     }
@@ -87,6 +93,7 @@ final class ExpressionCache {
     int slotIndex = chooseSlotIndex(entry.hash);
     clearSlot(slotIndex);
     slots[slotIndex] = entry;
+    isReferenced[slotIndex] = false;
     usedBytes += entry.weight;
     Expression expression = entry.prepared.getExpression();
     if (IntStream.range(0, expression.getSegmentCount())
@@ -99,7 +106,10 @@ final class ExpressionCache {
         evictOldestWithMinimum();
       } else {
         evictionIndex = getSlotIndex(evictionIndex + 1);
-        clearSlot(evictionIndex);
+        if (!isReferenced[evictionIndex]) {
+          clearSlot(evictionIndex);
+        }
+        isReferenced[evictionIndex] = false;
       }
     }
   }

@@ -36,6 +36,16 @@ class ExpressionCacheTest {
         .isGreaterThan(900);
   }
 
+  @Test
+  void keepsAnExpressionThatIsInUseAmongOneOffExpressions() {
+    PreparedExpression standing = prepare(cache, "vip EXCLUDING opted-out");
+
+    for (int i = 0; i < 1000; i++) {
+      prepare(cache, "one-off-" + i + " OR a OR b OR c OR d");
+      assertThat(prepare(cache, "vip EXCLUDING opted-out")).isSameAs(standing);
+    }
+  }
+
   private static PreparedExpression prepare(ExpressionCache target, String text) {
     return target.getExpression(text.getBytes(UTF_8), 0, text.length());
   }
