@@ -3,11 +3,9 @@ package io.roost.query.version;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.roost.bitmap.ObjectDescriptor;
-import io.roost.protocol.SegmentNames;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogEntry;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The in-memory rows of a {@link SegmentTable} block.
@@ -27,11 +25,10 @@ final class RowCodec {
   /** Visits the rows of a block in name order. */
   static final class Cursor {
     private final byte[] block;
-    private final byte[] name = new byte[SegmentNames.MAX_LENGTH];
-    private int nameLength;
     private int startOffset;
     private int fieldsOffset;
     private int endOffset;
+    private boolean isAtTarget;
 
     Cursor(byte[] block) {
       this.block = block;
@@ -43,27 +40,33 @@ final class RowCodec {
       if (!hasRow()) {
         return false;
       }
-      int sharedLength = Byte.toUnsignedInt(block[startOffset]);
-      int suffixLength = Byte.toUnsignedInt(block[startOffset + 1]);
-      System.arraycopy(block, startOffset + HEADER_LENGTH, name, sharedLength, suffixLength);
-      nameLength = sharedLength + suffixLength;
-      fieldsOffset = startOffset + HEADER_LENGTH + suffixLength;
+      fieldsOffset = startOffset + HEADER_LENGTH + Byte.toUnsignedInt(block[startOffset + 1]);
       endOffset = fieldsOffset + block[startOffset + 2];
       return true;
     }
 
     /**
-     * Moves to the first row whose name is not below {@code target}.
+     * Moves to the first row whose name is not below {@code target}. A row that shares more with
+     * its predecessor than {@code target} does is below it too, so few names are compared.
      *
      * @return the length of the prefix that {@code target} shares with the row before that
      */
-    int seekRow(byte[] target) {
+    int seekRow(String target) {
       int sharedLength = 0;
-      while (advanceRow()) {
-        int index = Arrays.mismatch(name, 0, nameLength, target, 0, target.length);
-        if (index < 0
-            || index == target.length
-            || (index < nameLength && name[index] > target[index])) {
+      while (advanceRow() && getSharedLength() >= sharedLength) {
+        if (getSharedLength() > sharedLength) {
+          continue;
+        }
+        int index = sharedLength;
+        int offset = startOffset + HEADER_LENGTH;
+        for (; offset < fieldsOffset && index < target.length(); offset++, index++) {
+          if (block[offset] != target.charAt(index)) {
+            break;
+          }
+        }
+        isAtTarget = offset == fieldsOffset && index == target.length();
+        if (index == target.length()
+            || (offset < fieldsOffset && block[offset] > target.charAt(index))) {
           break;
         }
         sharedLength = index;
@@ -75,8 +78,20 @@ final class RowCodec {
       return startOffset < block.length;
     }
 
-    boolean hasName(byte[] target) {
-      return hasRow() && Arrays.equals(name, 0, nameLength, target, 0, target.length);
+    /** Returns whether {@link #seekRow} has found a row with the name of its target. */
+    boolean isAtTarget() {
+      return isAtTarget;
+    }
+
+    /** Returns the row's name, given that of the row before or the target of {@link #seekRow}. */
+    String readName(String previousName) {
+      int suffixOffset = startOffset + HEADER_LENGTH;
+      return previousName.substring(0, getSharedLength())
+          + new String(block, suffixOffset, fieldsOffset - suffixOffset, US_ASCII);
+    }
+
+    private int getSharedLength() {
+      return Byte.toUnsignedInt(block[startOffset]);
     }
 
     int getMarks() {
@@ -94,10 +109,6 @@ final class RowCodec {
 
     int getEndOffset() {
       return endOffset;
-    }
-
-    CatalogEntry readEntry() {
-      return readEntry(new String(name, 0, nameLength, US_ASCII));
     }
 
     /** Decodes the row, whose name the caller knows to be {@code segment}. */

@@ -84,7 +84,7 @@ final class SegmentTable {
 
   /** Stores {@code entry} in a confirmed row. */
   void putEntry(CatalogEntry entry) {
-    byte[] name = SegmentNames.checkName(entry.segment()).getBytes(US_ASCII);
+    String name = SegmentNames.checkName(entry.segment());
     Map.Entry<String, byte[]> floor = findBlock(entry.segment());
     byte[] block = floor.getValue();
     var cursor = new RowCodec.Cursor(block);
@@ -92,16 +92,16 @@ final class SegmentTable {
     output.clear().put(block, 0, cursor.getStartOffset());
     RowCodec.writeRow(output, entry, 0, sharedLength);
     liveSegmentCount += entry.data() == null ? 0 : 1;
-    if (cursor.hasName(name)) {
+    if (cursor.isAtTarget()) {
       unconfirmedCount -= cursor.getMarks() & UNCONFIRMED_MARK;
-      liveSegmentCount -= cursor.readEntry().data() == null ? 0 : 1;
+      liveSegmentCount -= cursor.readEntry(name).data() == null ? 0 : 1;
     } else if (cursor.hasRow()) {
-      CatalogEntry next = cursor.readEntry();
+      CatalogEntry next = cursor.readEntry(cursor.readName(name));
       RowCodec.writeRow(
           output,
           next,
           cursor.getMarks(),
-          Arrays.mismatch(name, next.segment().getBytes(US_ASCII)));
+          Arrays.mismatch(name.getBytes(US_ASCII), next.segment().getBytes(US_ASCII)));
     }
     putBlock(floor.getKey(), finishBlock(block, cursor.getEndOffset()));
   }
@@ -111,16 +111,18 @@ final class SegmentTable {
     String start = startAfter.compareTo(prefix) < 0 ? prefix : startAfter + '\0';
     List<SegmentVersion> page = new ArrayList<>();
     for (byte[] block : blocks.tailMap(findBlock(start).getKey()).values()) {
+      String name = "";
       for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
-        CatalogEntry entry = cursor.readEntry();
-        if (entry.segment().compareTo(start) < 0) {
+        name = cursor.readName(name);
+        if (name.compareTo(start) < 0) {
           continue;
         }
-        if (!entry.segment().startsWith(prefix) || page.size() >= limit) {
+        if (!name.startsWith(prefix) || page.size() >= limit) {
           return page;
         }
-        if (entry.data() != null) {
-          page.add(entry.data());
+        SegmentVersion data = cursor.readEntry(name).data();
+        if (data != null) {
+          page.add(data);
         }
       }
     }
@@ -128,10 +130,9 @@ final class SegmentTable {
   }
 
   private RowCodec.@Nullable Cursor findRow(String segment) {
-    byte[] name = segment.getBytes(US_ASCII);
     var cursor = new RowCodec.Cursor(findBlock(segment).getValue());
-    cursor.seekRow(name);
-    return cursor.hasName(name) ? cursor : null;
+    cursor.seekRow(segment);
+    return cursor.isAtTarget() ? cursor : null;
   }
 
   private void updateAllMarks(IntUnaryOperator change) {
@@ -167,10 +168,12 @@ final class SegmentTable {
       return;
     }
     var cursor = new RowCodec.Cursor(block);
+    String name = "";
     while (cursor.getStartOffset() < block.length / 2) {
       cursor.advanceRow();
+      name = cursor.readName(name);
     }
-    CatalogEntry middle = cursor.readEntry();
+    CatalogEntry middle = cursor.readEntry(name);
     RowCodec.writeRow(output.clear(), middle, cursor.getMarks(), 0);
     putBlock(middle.segment(), finishBlock(block, cursor.getEndOffset()));
     putBlock(lowestName, Arrays.copyOf(block, cursor.getStartOffset()));
