@@ -1,5 +1,6 @@
 package io.roost.storage.catalog;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -37,6 +38,9 @@ final class HeadUpdater {
   /** For this long after a lost race, a process lets the others write between two of its writes. */
   private static final Duration CONTENTION_DURATION = Duration.ofSeconds(5);
 
+  /** After a longer pause, another process has probably written the head. */
+  private static final Duration MAX_REUSED_AGE = Duration.ofSeconds(1);
+
   private static final Duration MAX_YIELD = Duration.ofMillis(100);
 
   /**
@@ -46,6 +50,9 @@ final class HeadUpdater {
     CatalogHead apply(
         CatalogHead head, Collection<CatalogEntry> entries, List<CatalogEntry> hinted);
   }
+
+  /** The next announcement may replace {@code head} without reading it. */
+  private record Write(HeadTransaction transaction, CatalogHead head, long nanos) {}
 
   private final ObjectStore store;
   private final MetadataReader metadata;
@@ -58,6 +65,7 @@ final class HeadUpdater {
   // Guarded by lock.
   private long nextWriteNanos;
   private long lastLossNanos;
+  private @Nullable Write lastWrite;
 
   HeadUpdater(ObjectStore store, StorageEnvironment environment) {
     this.store = store;
@@ -139,15 +147,20 @@ final class HeadUpdater {
       CompletableFuture<List<CatalogEntry>> hinted = exchangeHints();
       long startNanos = environment.time().nanoTime();
       try {
+        UnaryOperator<CatalogHead> operator =
+            head -> {
+              var changes = head.log().changes();
+              winnerEpochSecond = changes.isEmpty() ? 0 : changes.getLast().epochSecond();
+              StorageEnvironment.joinFuture(hinted);
+              return change.apply(head, entries, hinted.join());
+            };
+        Write previous = lastWrite;
+        lastWrite = null;
         CatalogHead result =
-            attemptUpdate(
-                isKept,
-                head -> {
-                  var changes = head.log().changes();
-                  winnerEpochSecond = changes.isEmpty() ? 0 : changes.getLast().epochSecond();
-                  StorageEnvironment.joinFuture(hinted);
-                  return change.apply(head, entries, hinted.join());
-                });
+            Optional.ofNullable(previous)
+                .filter(_ -> !entries.isEmpty())
+                .flatMap(write -> continueWrite(write, operator))
+                .orElseGet(() -> attemptUpdate(isKept, operator));
         long nowNanos = environment.time().nanoTime();
         if (!entries.isEmpty() && nowNanos - lastLossNanos < CONTENTION_DURATION.toNanos()) {
           nextWriteNanos = nowNanos + Math.min(nowNanos - startNanos, MAX_YIELD.toNanos());
@@ -204,14 +217,48 @@ final class HeadUpdater {
             current
                 .map(transaction::upgradeHead)
                 .orElseGet(() -> transaction.createIncarnation(environment.random().nextLong())));
-    if (!current.equals(Optional.of(next))) {
-      transaction.writeHead(next);
-      if (CatalogTail.isWrittenFor(next)) {
-        environment.executor().execute(() -> writeTail(next));
-      }
+    if (current.equals(Optional.of(next))) {
+      var _ = transaction.ensureGuardCovers(next);
+    } else {
+      writeHead(transaction, next);
     }
-    transaction.ensureGuardCovers(next);
     return next;
+  }
+
+  /**
+   * Acts as a transaction that read the head of {@code previous} and then stalled. Returns empty if
+   * the head must be read, which it must if {@code change} leaves it as it is.
+   */
+  private Optional<CatalogHead> continueWrite(Write previous, UnaryOperator<CatalogHead> change) {
+    long nowNanos = environment.time().nanoTime();
+    if (nowNanos - previous.nanos() > MAX_REUSED_AGE.toNanos()
+        || nowNanos - lastLossNanos < CONTENTION_DURATION.toNanos()) {
+      return Optional.empty();
+    }
+    CatalogHead next = change.apply(previous.head());
+    if (next.equals(previous.head())) {
+      return Optional.empty();
+    }
+    try {
+      writeHead(previous.transaction(), next);
+      return Optional.of(next);
+    } catch (StoreException failure) {
+      if (failure.getKind() != Kind.PRECONDITION_FAILED) {
+        throw failure;
+      }
+      lastLossNanos = nowNanos;
+      return Optional.empty();
+    }
+  }
+
+  private void writeHead(HeadTransaction transaction, CatalogHead next) {
+    transaction.writeHead(next);
+    if (CatalogTail.isWrittenFor(next)) {
+      environment.executor().execute(() -> writeTail(next));
+    }
+    if (transaction.ensureGuardCovers(next)) {
+      lastWrite = new Write(transaction, next, environment.time().nanoTime());
+    }
   }
 
   /** Runs beside the write of the guard. After a failure, followers read the head. */

@@ -89,29 +89,41 @@ public final class HeadTransaction {
     return new CatalogHead(head.incarnation(), 1, head.epoch(), head.snapshot(), head.log());
   }
 
-  /** Replaces the object that {@link #readHead} saw, even if that was corrupt. */
+  /** Replaces the object that this transaction last read or wrote, even if that was corrupt. */
   public void writeHead(CatalogHead next) {
-    store.put(CatalogHead.KEY, next.encode(), headCondition);
+    headCondition =
+        WriteCondition.ifMatch(store.put(CatalogHead.KEY, next.encode(), headCondition));
   }
 
   /**
    * Moves the guard to the {@code head} that this transaction read or wrote, unless another process
    * has moved it there or further.
+   *
+   * @return false in that case, after which this transaction must write no more
    */
-  public void ensureGuardCovers(CatalogHead head) {
+  public boolean ensureGuardCovers(CatalogHead head) {
     try {
       advanceGuard(head);
+      return true;
     } catch (StoreException failure) {
-      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED
-          || !isCovered(HeadGuard.of(head))) {
+      if (failure.getKind() != StoreException.Kind.PRECONDITION_FAILED) {
         throw failure;
       }
+      HeadGuard latest = readGuard();
+      if (latest != null && latest.incarnation() == head.incarnation() && latest.accepts(head)
+          && latest.sequence() < head.log().getSequence()) {
+        // The writer of the previous head has moved the guard since this transaction read it.
+        return ensureGuardCovers(head);
+      }
+      if (!isCovered(latest, HeadGuard.of(head))) {
+        throw failure;
+      }
+      return false;
     }
   }
 
   /** A head that continues both positions shows that the guard is not on another branch. */
-  private boolean isCovered(HeadGuard position) {
-    HeadGuard latest = readGuard();
+  private boolean isCovered(@Nullable HeadGuard latest, HeadGuard position) {
     return latest != null
         && latest.incarnation() == position.incarnation()
         && latest.generation() == position.generation()
