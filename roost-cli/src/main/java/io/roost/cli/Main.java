@@ -45,7 +45,13 @@ public final class Main {
   /** Only a checkout and the tools distribution contain these classes. */
   private static final CommandGroup TOOL_COMMANDS =
       new CommandGroup(
-          "io.roost.tools", "bench", "bench-cache", "bench-catalog", "bench-unsubscribe", "fault-test", "simulate");
+          "io.roost.tools",
+          "bench",
+          "bench-cache",
+          "bench-catalog",
+          "bench-unsubscribe",
+          "fault-test",
+          "simulate");
 
   private static final List<CommandGroup> COMMAND_GROUPS =
       List.of(

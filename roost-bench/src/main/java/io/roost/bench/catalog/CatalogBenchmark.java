@@ -139,7 +139,8 @@ public final class CatalogBenchmark {
           results.stream().map(CompletableFuture::join).toList().stream()
               .skip(rate * WARM_UP.toSeconds())
               .toList();
-      output.accept("Acknowledged: " + formatQuantiles(latencies.stream().map(Latency::acknowledgement)));
+      output.accept(
+          "Acknowledged: " + formatQuantiles(latencies.stream().map(Latency::acknowledgement)));
       output.accept(
           "Then on the reader: %s, from %d kB/s"
               .formatted(
@@ -204,7 +205,7 @@ public final class CatalogBenchmark {
   /** Deletes the catalog's head, and builds the catalog again from the pointers. */
   public void rebuildCatalog() {
     store.delete(CatalogHead.KEY);
-    var connection = new DelayedStore(store, CONNECTION_COUNT);
+    var connection = new DelayedStore(store, CatalogTable.SCAN_CONNECTION_COUNT);
     long startNanos = System.nanoTime();
     var _ = new CatalogWriter(connection, StorageEnvironment.SYSTEM).rebuildCatalog();
     output.accept("Rebuild: " + formatCost(startNanos, connection));

@@ -40,9 +40,13 @@ public abstract class AdminCommand implements Callable<Integer> {
   /** Runs the command and returns its exit code. */
   protected abstract int executeCommand(ObjectStore store);
 
+  protected ObjectStore openStore() {
+    return storeOptions.openStore();
+  }
+
   @Override
   public final Integer call() {
-    try (ObjectStore store = storeOptions.openStore()) {
+    try (ObjectStore store = openStore()) {
       return executeCommand(store);
     }
   }

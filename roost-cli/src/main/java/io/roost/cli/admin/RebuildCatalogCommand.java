@@ -1,5 +1,6 @@
 package io.roost.cli.admin;
 
+import io.roost.cli.options.StoreOptions;
 import io.roost.storage.RestoreAudit;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
@@ -7,6 +8,7 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
 import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -22,6 +24,14 @@ final class RebuildCatalogCommand extends AdminCommand {
       description =
           "The store was restored from a copy: skip the version numbers that it may have lost. Default: only if modification times show that.")
   boolean isRestored;
+
+  @Override
+  protected ObjectStore openStore() {
+    return storeOptions
+        .getLocation()
+        .openForPolling(
+            StoreOptions.selectRebuildConnectionCount(), StoreLocation.DEFAULT_REQUEST_TIMEOUT);
+  }
 
   @Override
   protected int executeCommand(ObjectStore store) {

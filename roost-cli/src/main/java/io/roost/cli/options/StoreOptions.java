@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.roost.devstore.cluster.LocalCluster;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.server.DescriptorLimit;
+import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ProxyHttpService;
 import io.roost.storage.store.StoreLocation;
@@ -17,6 +19,9 @@ import picocli.CommandLine.Spec;
 
 /** The mixin that selects the object store. */
 public final class StoreOptions {
+  /** Leaves a writer the descriptors for all of its clients. */
+  private static final int MIN_REBUILD_DESCRIPTOR_LIMIT = 16_384;
+
   @Option(
       names = "--store",
       paramLabel = "s3://BUCKET[/PREFIX]",
@@ -65,5 +70,13 @@ public final class StoreOptions {
 
   public ObjectStore openStore() {
     return getLocation().open();
+  }
+
+  /** Returns the size of the connection pool for a process that may rebuild a large catalog. */
+  public static int selectRebuildConnectionCount() {
+    long limit = DescriptorLimit.readProcessLimit().maxCount();
+    return limit < 0 || limit >= MIN_REBUILD_DESCRIPTOR_LIMIT
+        ? CatalogTable.SCAN_CONNECTION_COUNT
+        : StoreLocation.DEFAULT_MAX_CONNECTIONS;
   }
 }

@@ -98,7 +98,12 @@ final class WriterCommand implements Callable<Integer> {
             collectorFlags.createOptions(),
             collectionInterval);
     StoreLocation location = storeOptions.getLocation();
-    var server = new WriterServer(settings, location.open());
+    var server =
+        new WriterServer(
+            settings,
+            location.open(
+                StoreOptions.selectRebuildConnectionCount(),
+                StoreLocation.DEFAULT_REQUEST_TIMEOUT));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "roost-drain"));
     LOGGER.info("Publishing to {} on {}", location, server.getAddress());
     Thread.currentThread().join();

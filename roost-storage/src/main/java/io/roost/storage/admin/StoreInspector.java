@@ -228,7 +228,7 @@ public final class StoreInspector {
         catalog.refreshEntries(damage -> errors.add(damage.getMessage())).isPresent();
     Set<String> segments = new TreeSet<>(names);
     if (names.isEmpty()) {
-      segments.addAll(metadata.listSegmentNames(() -> {}));
+      segments.addAll(metadata.listSegmentNames(environment, _ -> {}));
       segments.addAll(HistoryAudit.listSegmentNames(store, environment.createRetrier()));
       segments.addAll(catalog.getEntries().keySet());
     }

@@ -3,6 +3,7 @@ package io.roost.storage.catalog;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.ReservedSuffixes;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,11 +39,22 @@ public final class CatalogTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogTable.class);
   private static final int POINTER_READ_PARALLELISM = 128;
 
+  /** At two round trips of 55 ms for each, a scan takes three minutes. */
+  private static final int SEGMENTS_PER_WORKER = 1600;
+
+  private static final int MAX_WORKER_COUNT = 640;
+
+  /** The connections that the largest scan can use. With fewer it takes longer. */
+  public static final int SCAN_CONNECTION_COUNT = 2 * MAX_WORKER_COUNT;
+
   /** Bounds the names that each reader keeps outside its compact table. */
   private static final int MAX_UNKNOWN_ENTRY_COUNT = 4096;
 
   private final MetadataReader metadata;
   private SortedMap<String, CatalogEntry> entries = new ConcurrentSkipListMap<>();
+
+  /** Those that {@link #updateEtagHash} has changed, which outlast a refresh. */
+  private final Map<String, CatalogEntry> updatedEntries = new ConcurrentHashMap<>();
 
   public CatalogTable(MetadataReader metadata) {
     this.metadata = metadata;
@@ -56,9 +69,11 @@ public final class CatalogTable {
     PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     Queue<CatalogEntry> scanned = new ConcurrentLinkedQueue<>();
     AtomicInteger unknownCount = new AtomicInteger();
+    Set<String> segments = metadata.listSegmentNames(environment, _ -> progressListener.run());
     environment.forEachInParallel(
-        metadata.listSegmentNames(progressListener),
-        POINTER_READ_PARALLELISM,
+        segments,
+        Math.clamp(
+            segments.size() / SEGMENTS_PER_WORKER, POINTER_READ_PARALLELISM, MAX_WORKER_COUNT),
         segment -> {
           progressListener.run();
           try {
@@ -90,28 +105,40 @@ public final class CatalogTable {
     if (catalog.refreshEntries().isEmpty()) {
       return;
     }
-    Set<String> segments = metadata.listSegmentNames(() -> {});
-    segments.addAll(catalog.entries.keySet());
-    Map<String, String> etags = metadata.listPointerEtags();
-    Set<String> settingsKeys = Set.copyOf(metadata.listKeys(PointerSettings.PREFIX, Optional::of));
+    Set<String> unchanged = ConcurrentHashMap.newKeySet();
+    Set<String> withSettings = ConcurrentHashMap.newKeySet();
     // Without the catalog, such an upload can look like an unrecorded version of release f3adcc0.
-    Set<String> segmentsWithUpload =
-        Set.copyOf(
-            metadata.listKeys(
-                ObjectKey.PREFIX,
-                key ->
-                    ObjectKey.parse(key)
-                        .filter(object -> object.version() > catalog.getVersion(object.segment()))
-                        .map(ObjectKey::segment)));
+    Set<String> withUpload = ConcurrentHashMap.newKeySet();
+    Set<String> segments =
+        metadata.listSegmentNames(
+            environment,
+            object -> {
+              String key = object.key();
+              MetadataReader.parseSegment(object)
+                  .filter(name -> !key.startsWith(ObjectKey.PREFIX))
+                  .map(catalog::getEntry)
+                  .ifPresent(entry -> {
+                    if (key.startsWith(PointerSettings.PREFIX)) {
+                      withSettings.add(entry.segment());
+                    } else if (entry.matchesEtag(object.etag())) {
+                      unchanged.add(entry.segment());
+                    }
+                  });
+              ObjectKey.parse(key)
+                  .filter(upload -> upload.version() > catalog.getVersion(upload.segment()))
+                  .ifPresent(upload -> withUpload.add(upload.segment()));
+            });
+    segments.addAll(catalog.entries.keySet());
     PointerVerifier verifier = new PointerVerifier(metadata, environment.executor());
     EvidenceWriter evidence = new EvidenceWriter(store, environment);
     environment.forEachInParallel(
         segments.stream()
             .map(catalog::getEntry)
             .filter(entry ->
-                !entry.matchesEtag(etags.get(entry.segment()))
-                    || segmentsWithUpload.contains(entry.segment())
-                    || !settingsKeys.contains(PointerSettings.getKey(entry.segment())))
+                !unchanged.contains(entry.segment())
+                    || withUpload.contains(entry.segment())
+                    || !withSettings.contains(entry.segment())
+                    || ReservedSuffixes.isReserved(entry.segment()))
             .toList(),
         POINTER_READ_PARALLELISM,
         entry -> {
@@ -170,22 +197,23 @@ public final class CatalogTable {
 
   /** Remembers the ETag of a pointer that a fence or a policy changed after its announcement. */
   public void updateEtagHash(CatalogEntry current) {
-    entries.computeIfPresent(
-        current.segment(),
-        (_, known) ->
-            known.version() == current.version() && Objects.equals(known.data(), current.data())
-                ? current
-                : known);
+    CatalogEntry known = entries.get(current.segment());
+    if (known != null
+        && known.version() == current.version()
+        && Objects.equals(known.data(), current.data())
+        && !known.equals(current)) {
+      entries.put(current.segment(), current);
+      updatedEntries.put(current.segment(), current);
+    }
   }
 
   /** Reads what a starting reader would, so that a damaged snapshot cannot stay hidden. */
   private void applyHead(CatalogHead head) {
-    SortedMap<String, CatalogEntry> previous = entries;
     entries = new ConcurrentSkipListMap<>();
     new CatalogFollower(metadata)
         .advance(head, entry -> entries.merge(entry.segment(), entry, CatalogEntry::selectNewer));
-    for (CatalogEntry entry : previous.values()) {
-      updateEtagHash(entry);
-    }
+    List<CatalogEntry> previous = List.copyOf(updatedEntries.values());
+    updatedEntries.clear();
+    previous.forEach(this::updateEtagHash);
   }
 }

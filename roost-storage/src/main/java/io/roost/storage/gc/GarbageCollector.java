@@ -36,11 +36,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Deletes what no reader can need, and repairs the catalog. Run it about once a minute, and keep
@@ -69,11 +69,11 @@ public final class GarbageCollector {
       CollectorOptions.DEFAULT.retention().plus(SegmentPlanner.RETENTION_MARGIN.multipliedBy(2));
 
   private static final Duration MAX_LEASE_LISTING_AGE = Duration.ofSeconds(1);
-  private static final int PARALLELISM = 64;
+  private static final int PARALLELISM = YieldingStore.MAX_LIMIT;
 
   /**
-   * An audit reads the pointer and the evidence of a segment whose listing shows nothing to do,
-   * once for each collector. These limits keep that to about 300 requests a second, for 15 s.
+   * An audit reads the pointer and the evidence of a segment whose listing needs neither, once for
+   * each collector. These limits keep that to about 300 requests a second, for 15 s.
    */
   static final int MAX_AUDIT_COUNT = 1024;
 
@@ -99,7 +99,7 @@ public final class GarbageCollector {
 
   private record LeaseListing(long startNanos, Duration retention) {}
 
-  private record EvidenceState(long pointerEtagHash, @Nullable String settingsEtag) {}
+  private record EvidenceState(long pointerEtagHash, long settingsEtagHash) {}
 
   /** By segment, the last pointer and settings whose evidence was complete. */
   private final Map<String, EvidenceState> recordedStates = new ConcurrentHashMap<>();
@@ -119,7 +119,7 @@ public final class GarbageCollector {
       StorageEnvironment environment,
       String clockId) {
     this.circuitBreaker = new CircuitBreakerStore(target, environment);
-    this.store = ConditionCheckingStore.wrapStore(circuitBreaker, environment);
+    this.store = ConditionCheckingStore.wrapStore(new YieldingStore(circuitBreaker), environment);
     this.monotonicClock = new MonotonicClock(store, environment, clockId);
     this.configuredOptions = options;
     this.environment = environment;
@@ -152,7 +152,7 @@ public final class GarbageCollector {
 
   private final class Pass {
     private final boolean isDryRun;
-    private final Inventory inventory = new Inventory(store, retrier);
+    private final Inventory inventory = new Inventory(store, environment);
     private final RetentionClock clock =
         new RetentionClock(metadata, monotonicClock, inventory.getStoreTime());
     private final Queue<CollectorAction> actions = new ConcurrentLinkedQueue<>();
@@ -202,28 +202,38 @@ public final class GarbageCollector {
     }
 
     private void collectAll(CatalogHead head) {
-      Map<String, String> etags = metadata.listPointerEtags();
-      Set<String> segments = new TreeSet<>(etags.keySet());
-      segments.addAll(inventory.getSegmentNames());
-      segments.addAll(catalog.getEntries().keySet());
+      inventory.listPointers();
       List<CatalogEntry> due = new ArrayList<>();
       List<CatalogEntry> unaudited = new ArrayList<>();
-      for (String segment : segments) {
+      Map<String, List<CollectorAction>> markPlans = new TreeMap<>();
+      for (String segment : listSegmentNames()) {
         CatalogEntry entry = catalog.getEntry(segment);
-        EvidenceState recorded = recordedStates.get(segment);
-        if (!entry.matchesEtag(etags.get(segment))
-            || inventory.getSettingsEtag(segment) == null
-            || (recorded != null && !recorded.equals(getEvidenceState(entry)))
-            || updateExpirer.isDue(segment, clock)
-            || segmentExpirer.isDue(segment, clock)
-            || !SegmentPlanner.isSettled(inventory.getSegment(segment), entry, clock, options)) {
+        List<CollectorAction> plan = planWithoutPointer(entry).orElse(null);
+        if (plan == null) {
           due.add(entry);
-        } else if (recorded == null) {
+          continue;
+        }
+        if (!plan.isEmpty()) {
+          markPlans.put(segment, plan);
+          recordedStates.remove(segment);
+        }
+        if (!recordedStates.containsKey(segment)) {
           unaudited.add(entry);
         }
       }
       collectSegments(due, PARALLELISM);
-      collectSegments(selectAudits(unaudited), AUDIT_PARALLELISM);
+      List<CatalogEntry> audits = selectAudits(unaudited);
+      audits.forEach(entry -> markPlans.remove(entry.segment()));
+      environment.runInParallel(
+          () -> collectSegments(audits, AUDIT_PARALLELISM),
+          () ->
+              environment.forEachInParallel(
+                  markPlans.entrySet(),
+                  PARALLELISM,
+                  plan ->
+                      runStep(
+                          "segment " + plan.getKey(),
+                          () -> plan.getValue().forEach(this::applyMarkAction))));
       runStep("announcements", this::announcePointers);
       runStep("change sets", this::deleteChangeSets);
       runStep("multipart uploads", this::abortUploads);
@@ -248,6 +258,37 @@ public final class GarbageCollector {
       }
     }
 
+    private List<String> listSegmentNames() {
+      return Stream.concat(
+              catalog.getEntries().keySet().stream(),
+              inventory
+                  .streamSegmentNames()
+                  .filter(name -> !catalog.getEntries().containsKey(name)))
+          .sorted()
+          .toList();
+    }
+
+    /**
+     * Returns empty if the pointer must be read. A replaced version's pointer need not be, until
+     * that version is deleted.
+     */
+    private Optional<List<CollectorAction>> planWithoutPointer(CatalogEntry entry) {
+      String segment = entry.segment();
+      EvidenceState listed = getEvidenceState(entry);
+      EvidenceState recorded = recordedStates.getOrDefault(segment, listed);
+      if (!inventory.matchesPointer(entry)
+          || listed.settingsEtagHash() == 0
+          || listed.settingsEtagHash() != recorded.settingsEtagHash()
+          || updateExpirer.isDue(segment, clock)
+          || segmentExpirer.isDue(segment, clock)) {
+        return Optional.empty();
+      }
+      return SegmentPlanner.planMarks(inventory.getSegment(segment), entry, clock, options)
+          .filter(plan ->
+              recorded.equals(listed)
+                  || plan.stream().anyMatch(action -> action.kind() == Kind.START_RETENTION));
+    }
+
     /**
      * A collector may stop after deleting the object, and an upload may end after its change set's.
      */
@@ -262,7 +303,7 @@ public final class GarbageCollector {
           .getChangeSets()
           .forEach((changeSet, key) -> {
             if (deletedKeys.contains(key.format())
-                || (!inventory.getSegment(key.segment()).objects().containsKey(key)
+                || (!inventory.hasObject(key)
                     && inventory.hasReachedAge(changeSet.lastModified(), options.gracePeriod()))) {
               plan.add(new CollectorAction(Kind.DELETE_CHANGE_SET, changeSet));
             }
@@ -296,7 +337,8 @@ public final class GarbageCollector {
     }
 
     private EvidenceState getEvidenceState(CatalogEntry entry) {
-      return new EvidenceState(entry.pointerEtagHash(), inventory.getSettingsEtag(entry.segment()));
+      return new EvidenceState(
+          entry.pointerEtagHash(), inventory.getSettingsEtagHash(entry.segment()));
     }
 
     private void collectSegment(CatalogEntry entry) {
@@ -427,12 +469,19 @@ public final class GarbageCollector {
       }
     }
 
-    private void applySegmentAction(CollectorAction action, StoredPointer stored) {
+    private void applyMarkAction(CollectorAction action) {
       switch (action.kind()) {
         case START_RETENTION ->
             putObject(action, clock.encodeMark(action.key()), WriteCondition.IF_ABSENT);
         case RESTART_RETENTION ->
             putObject(action, clock.encodeMark(action.key()), WriteCondition.NONE);
+        case DELETE_MARK -> deleteObject(action);
+        default -> throw new IllegalStateException("not an action on a segment: " + action);
+      }
+    }
+
+    private void applySegmentAction(CollectorAction action, StoredPointer stored) {
+      switch (action.kind()) {
         case AWAIT_RETENTION -> actions.add(action);
         case FENCE_UPLOADS -> {
           Pointer fenced = stored.pointer().withNextEpoch();
@@ -440,8 +489,8 @@ public final class GarbageCollector {
             evidence.recordSettings(fenced);
           }
         }
-        case DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD, DELETE_MARK -> deleteObject(action);
-        default -> throw new IllegalStateException("not an action on a segment: " + action);
+        case DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD -> deleteObject(action);
+        default -> applyMarkAction(action);
       }
     }
 

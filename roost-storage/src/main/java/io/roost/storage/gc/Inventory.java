@@ -3,25 +3,33 @@ package io.roost.storage.gc;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ReservedSuffixes;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.AnnouncementHint;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.ChangeSet;
+import io.roost.storage.metadata.MetadataReader;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.ParallelListing;
 import io.roost.storage.store.StoreRetrier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +40,6 @@ final class Inventory {
   /** What the store holds of one segment. Marks are indexed by the version that they record. */
   record SegmentObjects(
       Map<ObjectKey, ObjectSummary> objects, NavigableMap<Long, ObjectSummary> marks) {
-    SegmentObjects() {
-      this(new LinkedHashMap<>(2), new TreeMap<>());
-    }
-
     /** Returns whether the object of {@code data} was listed with its recorded length. */
     boolean hasObject(SegmentVersion data) {
       return objects.values().stream()
@@ -50,32 +54,56 @@ final class Inventory {
     }
   }
 
+  /** An object without its strings, and the segment's previous one. */
+  private record CompactObject(
+      long version,
+      long epoch,
+      long nonce,
+      long length,
+      long modifiedMillis,
+      @Nullable CompactObject previous) {}
+
+  /** There may be millions, so each takes about 200 bytes. An ETag's hash is 0 for no key. */
+  private static final class Segment {
+    long settingsEtagHash;
+    long pointerEtagHash;
+    @Nullable CompactObject lastObject;
+    @Nullable NavigableMap<Long, ObjectSummary> marks;
+  }
+
+  private final ObjectStore store;
+  private final StorageEnvironment environment;
   private final Instant storeTime;
-  private final Map<String, SegmentObjects> segments = new HashMap<>();
-  private final Map<String, String> settingsEtags = new HashMap<>();
   private final List<ObjectSummary> snapshots = new ArrayList<>();
   private final List<ObjectSummary> hints = new ArrayList<>();
+
+  // A listing writes these under the lock of this.
+  private final Map<String, Segment> segments = new HashMap<>();
   private final Map<ObjectSummary, ObjectKey> changeSets = new LinkedHashMap<>();
 
-  Inventory(ObjectStore store, StoreRetrier retrier) {
+  Inventory(ObjectStore store, StorageEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+    StoreRetrier retrier = environment.createRetrier();
     storeTime = retrier.call(store::getStoreTime);
-    store.forEachObject(ObjectKey.PREFIX, retrier, this::addObject);
-    store.forEachObject(RetentionMark.PREFIX, retrier, this::addMark);
-    store.forEachObject(
-        PointerSettings.PREFIX,
-        retrier,
-        object -> settingsEtags.put(ReservedSuffixes.restoreKey(object), object.etag()));
-    for (String key : settingsEtags.keySet()) {
-      String segment = key.substring(PointerSettings.PREFIX.length());
-      if (ReservedSuffixes.isReserved(segment)) {
-        store.forEachObject(ObjectKey.getSegmentPrefix(segment), retrier, this::addObject);
-        store.forEachObject(RetentionMark.getSegmentPrefix(segment), retrier, this::addMark);
-      }
+    environment.runInParallel(
+        () -> listInParallel(ObjectKey.PREFIX, this::addObject),
+        () -> store.forEachObject(RetentionMark.PREFIX, retrier, this::addMark),
+        () -> listEtags(PointerSettings.PREFIX, (listed, hash) -> listed.settingsEtagHash = hash));
+    for (String segment :
+        segments.keySet().stream().filter(ReservedSuffixes::isReserved).toList()) {
+      store.forEachObject(ObjectKey.getSegmentPrefix(segment), retrier, this::addObject);
+      store.forEachObject(RetentionMark.getSegmentPrefix(segment), retrier, this::addMark);
     }
     store.forEachObject(SnapshotReference.PREFIX, retrier, snapshots::add);
     snapshots.removeIf(snapshot -> !SnapshotReference.isKey(snapshot.key()));
     store.forEachObject(AnnouncementHint.PREFIX, retrier, hints::add);
     hints.removeIf(hint -> !AnnouncementHint.isKey(hint.key()));
+  }
+
+  /** Adds the ETags of the pointers. */
+  void listPointers() {
+    listEtags(Pointer.PREFIX, (listed, hash) -> listed.pointerEtagHash = hash);
   }
 
   /** Returns the store's time before the listing began. */
@@ -88,21 +116,56 @@ final class Inventory {
     return Duration.between(time, storeTime).compareTo(age) >= 0;
   }
 
-  Set<String> getSegmentNames() {
-    return segments.keySet();
+  /** Returns the names that have a pointer, an object or a mark. */
+  Stream<String> streamSegmentNames() {
+    return segments.keySet().stream().filter(this::hasSegment);
   }
 
+  private boolean hasSegment(String segment) {
+    Segment listed = findSegment(segment);
+    return listed.pointerEtagHash != 0 || listed.lastObject != null || listed.marks != null;
+  }
+
+  /** The objects' summaries lack their ETags. */
   SegmentObjects getSegment(String segment) {
-    return Objects.requireNonNullElseGet(segments.get(segment), SegmentObjects::new);
+    Segment listed = findSegment(segment);
+    var objects = new LinkedHashMap<ObjectKey, ObjectSummary>(2);
+    for (CompactObject object = listed.lastObject; object != null; object = object.previous) {
+      var key = new ObjectKey(segment, object.version, object.epoch, object.nonce);
+      Instant modified = Instant.ofEpochMilli(object.modifiedMillis);
+      objects.putFirst(key, new ObjectSummary(key.format(), object.length, "", modified));
+    }
+    return new SegmentObjects(
+        objects, Objects.requireNonNullElse(listed.marks, Collections.emptyNavigableMap()));
   }
 
-  /** Returns null if the segment's settings were missing. */
-  @Nullable String getSettingsEtag(String segment) {
-    return settingsEtags.get(PointerSettings.getKey(segment));
+  /** Returns whether the object at {@code key} was listed. */
+  boolean hasObject(ObjectKey key) {
+    for (CompactObject object = findSegment(key.segment()).lastObject;
+        object != null;
+        object = object.previous) {
+      if (key.equals(new ObjectKey(key.segment(), object.version, object.epoch, object.nonce))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns 0 if the segment's settings were missing. */
+  long getSettingsEtagHash(String segment) {
+    return findSegment(segment).settingsEtagHash;
+  }
+
+  /** Returns whether {@code entry} was made from the pointer that {@link #listPointers} found. */
+  boolean matchesPointer(CatalogEntry entry) {
+    long hash = findSegment(entry.segment()).pointerEtagHash;
+    return hash != 0 && hash == entry.pointerEtagHash();
   }
 
   List<ObjectSummary> getMarks() {
-    return segments.values().stream().flatMap(listed -> listed.marks().values().stream()).toList();
+    return segments.values().stream()
+        .flatMap(listed -> listed.marks == null ? Stream.empty() : listed.marks.values().stream())
+        .toList();
   }
 
   List<ObjectSummary> getSnapshots() {
@@ -118,18 +181,56 @@ final class Inventory {
     return changeSets;
   }
 
+  private Segment findSegment(String segment) {
+    return Objects.requireNonNullElseGet(segments.get(segment), Segment::new);
+  }
+
+  private void listInParallel(String prefix, Consumer<ObjectSummary> visitor) {
+    ParallelListing.forEachObject(
+        store, prefix, environment.createRetrier(), environment.executor(), visitor);
+  }
+
+  private void listEtags(String prefix, ObjLongConsumer<Segment> setter) {
+    listInParallel(
+        prefix,
+        object ->
+            MetadataReader.parseSegment(object)
+                .ifPresent(name ->
+                    updateSegment(
+                        name,
+                        listed -> setter.accept(listed, CatalogEntry.hashEtag(object.etag())))));
+  }
+
   private void addObject(ObjectSummary object) {
     ObjectKey.parse(object.key())
-        .ifPresent(key -> addSegment(key.segment()).objects().put(key, object));
-    ChangeSet.parseKey(object.key()).ifPresent(key -> changeSets.put(object, key));
+        .ifPresent(key ->
+            updateSegment(
+                key.segment(),
+                listed ->
+                    listed.lastObject =
+                        new CompactObject(
+                            key.version(),
+                            key.epoch(),
+                            key.nonce(),
+                            object.length(),
+                            object.lastModified().toEpochMilli(),
+                            listed.lastObject)));
+    ChangeSet.parseKey(object.key())
+        .ifPresent(key -> updateSegment(key.segment(), _ -> changeSets.put(object, key)));
   }
 
   private void addMark(ObjectSummary object) {
     RetentionMark.parseKey(object.key())
-        .ifPresent(mark -> addSegment(mark.segment()).marks().put(mark.version(), object));
+        .ifPresent(mark ->
+            updateSegment(
+                mark.segment(),
+                listed -> {
+                  listed.marks = Objects.requireNonNullElseGet(listed.marks, TreeMap::new);
+                  listed.marks.put(mark.version(), object);
+                }));
   }
 
-  private SegmentObjects addSegment(String segment) {
-    return segments.computeIfAbsent(segment, _ -> new SegmentObjects());
+  private synchronized void updateSegment(String segment, Consumer<Segment> change) {
+    change.accept(segments.computeIfAbsent(segment, _ -> new Segment()));
   }
 }

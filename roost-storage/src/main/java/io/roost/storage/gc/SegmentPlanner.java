@@ -11,15 +11,18 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.store.ObjectSummary;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Decides what to do with one segment's objects. It writes nothing. */
 final class SegmentPlanner {
@@ -45,32 +48,39 @@ final class SegmentPlanner {
   }
 
   /**
-   * Returns whether the listing alone shows that nothing is due: besides the object of {@code
-   * entry} it has only one object for each replaced version, under marks that have not expired.
+   * Returns the due actions if they concern only marks, and so need no pointer. That holds if the
+   * listing has the object of {@code entry}, one for each replaced version, and no expired mark.
    */
-  static boolean isSettled(
+  static Optional<List<CollectorAction>> planMarks(
       SegmentObjects listed, CatalogEntry entry, RetentionClock clock, CollectorOptions options) {
     SegmentVersion data = entry.data();
-    long[] replacedVersions =
-        listed.objects().keySet().stream()
-            .filter(key -> data == null || !key.toVersion(data.object()).equals(data))
-            .mapToLong(ObjectKey::version)
-            .sorted()
-            .toArray();
+    NavigableSet<Long> replacedVersions = new TreeSet<>();
+    for (ObjectKey key : listed.objects().keySet()) {
+      boolean isCurrent = data != null && key.toVersion(data.object()).equals(data);
+      if (!isCurrent
+          && (key.version() >= entry.version() || !replacedVersions.add(key.version()))) {
+        return Optional.empty();
+      }
+    }
     NavigableMap<Long, ObjectSummary> marks = listed.marks();
-    if (data != null && !listed.hasObject(data)) {
-      return false;
-    }
-    if (replacedVersions.length == 0 || marks.isEmpty()) {
-      return replacedVersions.length == 0 && marks.isEmpty();
-    }
+    long oldestVersion = replacedVersions.isEmpty() ? entry.version() : replacedVersions.first();
     Duration retention = options.retention().plus(RETENTION_MARGIN);
-    return Arrays.stream(replacedVersions).distinct().count() == replacedVersions.length
-        && replacedVersions[0] < marks.firstKey()
-        && replacedVersions[replacedVersions.length - 1] < marks.lastKey()
-        && marks.lastKey() <= entry.version()
-        && marks.values().stream()
-            .allMatch(mark -> clock.getListedState(mark, retention) == MarkState.RUNNING);
+    if ((data != null && !listed.hasObject(data))
+        || marks.higherKey(entry.version()) != null
+        || marks.tailMap(oldestVersion, false).values().stream()
+            .anyMatch(mark -> clock.getListedState(mark, retention) != MarkState.RUNNING)) {
+      return Optional.empty();
+    }
+    List<CollectorAction> actions = new ArrayList<>();
+    for (ObjectSummary mark : marks.headMap(oldestVersion, true).values()) {
+      actions.add(new CollectorAction(Kind.DELETE_MARK, mark));
+    }
+    if (!replacedVersions.isEmpty() && marks.higherKey(replacedVersions.last()) == null) {
+      actions.add(
+          new CollectorAction(
+              Kind.START_RETENTION, new RetentionMark(entry.segment(), entry.version()).getKey()));
+    }
+    return Optional.of(actions);
   }
 
   Set<CollectorAction> planActions(RetentionClock clock) {

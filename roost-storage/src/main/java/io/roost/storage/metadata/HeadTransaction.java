@@ -110,7 +110,9 @@ public final class HeadTransaction {
         throw failure;
       }
       HeadGuard latest = readGuard();
-      if (latest != null && latest.incarnation() == head.incarnation() && latest.accepts(head)
+      if (latest != null
+          && latest.incarnation() == head.incarnation()
+          && latest.accepts(head)
           && latest.sequence() < head.log().getSequence()) {
         // The writer of the previous head has moved the guard since this transaction read it.
         return ensureGuardCovers(head);

@@ -5,8 +5,10 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ReservedSuffixes;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.ParallelListing;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
@@ -19,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -91,18 +94,26 @@ public final class MetadataReader {
     return etags;
   }
 
-  /** Returns the names that have a pointer, a copy of its settings or an object. */
-  public NavigableSet<String> listSegmentNames(Runnable progressListener) {
-    NavigableSet<String> segments = new TreeSet<>();
-    for (String prefix : SEGMENT_PREFIXES) {
-      store.forEachObject(
-          prefix,
-          retrier,
-          object -> {
-            progressListener.run();
-            parseSegment(object).ifPresent(segments::add);
-          });
-    }
+  /**
+   * Returns the names that have a pointer, a copy of its settings or an object. The thread-safe
+   * {@code listener} receives every listed object.
+   */
+  public NavigableSet<String> listSegmentNames(
+      StorageEnvironment environment, Consumer<ObjectSummary> listener) {
+    NavigableSet<String> segments = new ConcurrentSkipListSet<>();
+    environment.forEachInParallel(
+        SEGMENT_PREFIXES,
+        SEGMENT_PREFIXES.size(),
+        prefix ->
+            ParallelListing.forEachObject(
+                store,
+                prefix,
+                retrier,
+                environment.executor(),
+                object -> {
+                  listener.accept(object);
+                  parseSegment(object).ifPresent(segments::add);
+                }));
     return segments;
   }
 
@@ -269,8 +280,10 @@ public final class MetadataReader {
     return retrier.readVerified(store, view -> view.get(key).map(decoder));
   }
 
-  /** Returns empty for a key that Roost cannot have written. */
-  private static Optional<String> parseSegment(ObjectSummary object) {
+  /**
+   * Returns the segment of a pointer, settings or object key, unless Roost cannot have written it.
+   */
+  public static Optional<String> parseSegment(ObjectSummary object) {
     String key = ReservedSuffixes.restoreKey(object);
     return (key.startsWith(ObjectKey.PREFIX)
             ? ObjectKey.parse(key).map(ObjectKey::segment)

@@ -28,8 +28,8 @@ public record StoreLocation(
     List<URI> endpoints,
     @Nullable Credentials credentials,
     @Nullable Path trustedCertificates) {
-  private static final int DEFAULT_MAX_CONNECTIONS = 512;
-  private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  public static final int DEFAULT_MAX_CONNECTIONS = 512;
+  public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern STORE_URL =
       Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]{0,254})(/\\P{Cntrl}{0,700}|)");
 

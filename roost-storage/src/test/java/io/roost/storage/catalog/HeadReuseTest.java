@@ -1,15 +1,15 @@
 package io.roost.storage.catalog;
 
-import io.roost.storage.metadata.ChangeLog;
-import io.roost.storage.metadata.MetadataReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.ChangeLog;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.HeadTransaction;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
@@ -86,8 +86,7 @@ class HeadReuseTest extends StorageFixture {
     ObjectStore racing =
         stallFirstPut(
             HeadGuard.KEY, () -> store.put(HeadGuard.KEY, lateGuard, WriteCondition.NONE));
-    HeadTransaction transaction =
-        new MetadataReader(racing).beginHeadTransaction();
+    HeadTransaction transaction = new MetadataReader(racing).beginHeadTransaction();
     CatalogHead head = transaction.readHead().orElseThrow();
     var change = new ChangeLog.Change(createEntry("d"), 0);
     CatalogHead next = head.withLog(head.log().withAppended(List.of(change)));

@@ -391,9 +391,9 @@ class GarbageCollectorTest extends StorageFixture {
     assertThat(counted.collectGarbage().actions())
         .extracting(CollectorAction::kind)
         .containsExactly(Kind.START_RETENTION);
-    assertThat(readCount.getAndSet(0)).isEqualTo(1 + GarbageCollector.MAX_AUDIT_COUNT);
+    assertThat(readCount.getAndSet(0)).isEqualTo(GarbageCollector.MAX_AUDIT_COUNT);
     counted.collectGarbage();
-    assertThat(readCount).hasValue(10);
+    assertThat(readCount).hasValue(11);
   }
 
   @Test
