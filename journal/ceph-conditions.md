@@ -19,4 +19,4 @@ command would add a round trip to each publish and a version to versioned bucket
 send one more GET, in parallel with the others. A store that breaks behind a known endpoint is found only by `check-store`. My first version kept the
 endpoint in the object's content, which failed the test that `verify` detects a flip of any stored byte.
 
-**Test.** `tools/compatibility/check-store-server` fails on Ceph with a37d18da, and passes now. It takes 80 s on two cores and installs 75 packages, so CI does not run it.
+**Test.** `tools/compatibility/check-store-server` fails on Ceph with a37d18da, and passes now on Ceph and SeaweedFS, including a collection after the retention time. Without that wait it takes 80 s on two cores, and Ceph needs 75 packages, so CI does not run it.
