@@ -82,7 +82,13 @@ final class FleetUpdates {
     }
     int minRank = versions.prefetcher.getMinRank(Role.REPLICA);
     double servedRate = 0;
-    double incomingRate = 0;
+    LocalAssignment assignment = index.getAssignment();
+    // The rates cover only the versions in memory, and the disk holds the long tail.
+    boolean isTakingOver =
+        segment == null
+            && assignment != null
+            && controller.disk.isTakingOver(assignment.getAssignment());
+    double incomingRate = isTakingOver ? Double.POSITIVE_INFINITY : 0;
     double shareHitRate = 0;
     for (CachedVersion cached :
         segment == null

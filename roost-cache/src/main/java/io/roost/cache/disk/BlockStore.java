@@ -42,7 +42,7 @@ final class BlockStore {
   private final Queue<Damage> damages = new ArrayBlockingQueue<>(1024);
 
   private @Nullable IndexLog log;
-  private boolean isWritable;
+  private volatile boolean isWritable;
   private volatile int capacityBlocks;
 
   BlockStore(DiskSettings settings, BlockFiles files) {

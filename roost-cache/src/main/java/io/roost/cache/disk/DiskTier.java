@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import io.roost.protocol.placement.Assignment;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.LocalDisk;
@@ -115,6 +116,16 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
         current.offerSegment(rate.segment(), /* isNewVersion= */ false);
       }
     }
+  }
+
+  @Override
+  public boolean isTakingOver(Assignment assignment) {
+    DiskFiller current = filler;
+    long targetId = assignment.target().topology().getId();
+    return current != null
+        && targetId != assignment.serving().topology().getId()
+        && store.isWritable()
+        && current.plan.lacksReplicas(targetId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import java.util.OptionalLong;
 import io.roost.cache.disk.FillQueue.Candidate;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
@@ -51,6 +52,12 @@ final class FillPlan {
 
   private Placement placement = Assignment.EMPTY.target();
   private boolean hasRanks;
+
+  /** The target topology at the start of the last sweep. */
+  private long sweptTopologyId;
+
+  /** The last topology whose replicas were all loaded or did not fit, or empty before the first. */
+  private volatile OptionalLong filledTopologyId = OptionalLong.empty();
 
   /** Standby copies without checks load from this time on. */
   private long standbyStartNanos;
@@ -110,6 +117,11 @@ final class FillPlan {
     return hasRanks;
   }
 
+  /** Returns false during the first fill of an empty disk. Thread-safe. */
+  boolean lacksReplicas(long topologyId) {
+    return filledTopologyId.orElse(topologyId) != topologyId;
+  }
+
   void requestSweep() {
     schedule.requestSweep();
   }
@@ -117,6 +129,7 @@ final class FillPlan {
   /** Call it when another index was loaded. */
   void resetRanks() {
     hasRanks = false;
+    filledTopologyId = index.getObjectCount() == 0 ? OptionalLong.empty() : OptionalLong.of(0);
     sweptSegment = null;
     schedule.requestSweep();
   }
@@ -135,9 +148,16 @@ final class FillPlan {
         || (store.isSpaceScarce() && !wasSpaceScarce)) {
       schedule.requestSweep();
     }
+    if (hasRanks
+        && sweptSegment == null
+        && !smallObjects.hasRank(VersionShare.MIN_REPLICA_RANK)
+        && !largeObjects.hasRank(VersionShare.MIN_REPLICA_RANK)) {
+      filledTopologyId = OptionalLong.of(sweptTopologyId);
+    }
     long startNanos = nanoClock.getAsLong();
     if (sweptSegment == null && schedule.tryStartSweep(startNanos)) {
       sweptSegment = "";
+      sweptTopologyId = placement.topology().getId();
       queues.forEach(FillQueue::startSweep);
       wasSpaceScarce = store.isSpaceScarce();
       index.sweepNumber++;

@@ -83,6 +83,11 @@ final class FillQueue {
     return droppedRank > getBestRank();
   }
 
+  /** Returns whether reads of at least {@code minRank} have yet to start. */
+  boolean hasRank(int minRank) {
+    return Math.max(getBestRank(), droppedRank) >= minRank;
+  }
+
   void startSweep() {
     droppedRank = 0;
   }

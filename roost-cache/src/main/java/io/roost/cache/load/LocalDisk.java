@@ -1,5 +1,6 @@
 package io.roost.cache.load;
 
+import io.roost.protocol.placement.Assignment;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.memory.PageStore;
 import io.roost.protocol.placement.SegmentRate;
@@ -27,6 +28,11 @@ public interface LocalDisk {
         public void applyRates(List<SegmentRate> rates) {}
 
         @Override
+        public boolean isTakingOver(Assignment assignment) {
+          return false;
+        }
+
+        @Override
         public FetchedRange writeThrough(RangeRequest request, FetchedRange range) {
           return range;
         }
@@ -52,6 +58,12 @@ public interface LocalDisk {
    * @param isCheck whether the reads precede those of batches
    */
   @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck);
+
+  /**
+   * Returns whether it is still copying the slots that it gains in the target. After a switch, their
+   * checks would wait for the store. False during the first fill, when no peer has them either.
+   */
+  boolean isTakingOver(Assignment assignment);
 
   /** Takes in fleet-wide rates, which rank its content. */
   void applyRates(List<SegmentRate> rates);

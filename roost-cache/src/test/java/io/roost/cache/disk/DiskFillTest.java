@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import io.roost.protocol.placement.Assignment;
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -356,6 +357,30 @@ final class DiskFillTest {
     disk.fillUntil(() -> disk.getElapsedTime().toSeconds() > 5);
 
     assertThat(disk.tier.getStatistics().backlogCount()).isOne();
+  }
+
+  @Test
+  void aHandoverWaitsForTheReplicasOfADiskThatWasFilledBefore() {
+    List<SegmentVersion> versions =
+        IntStream.range(0, 600)
+            .mapToObj(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)))
+            .toList();
+    disk.assignment = DiskFixture.createAssignment(9);
+    var handover =
+        new Assignment(
+            1,
+            disk.assignment.getAssignment().serving(),
+            DiskFixture.createAssignment(1).getAssignment().target(),
+            0);
+    disk.openTier(8 * MIB);
+    assertThat(disk.tier.isTakingOver(handover)).isFalse();
+    disk.finishFill();
+    assertThat(disk.tier.isTakingOver(handover)).isTrue();
+
+    disk.assignment = new LocalAssignment(handover, handover.target().topology().getMember(0));
+    disk.fillUntil(() -> !disk.tier.isTakingOver(handover));
+
+    assertThat(versions).allMatch(disk::hasObject);
   }
 
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {
