@@ -55,7 +55,7 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
         rewriteFiles("disk-pages-at-wrong-offset", (bytes, _) -> shiftBlocks(bytes)),
         rewriteFiles(
             "disk-pages-in-wrong-file", (bytes, other) -> Arrays.copyOf(other, bytes.length)),
-        nameFault("disk-hangs", this::blockOpen),
+        nameFault("disk-hangs", this::hangDisk),
         nameFault("disk-io-errors", this::failReads),
         nameFault("disk-full", this::failWrites),
         nameFault("disk-deleted", (reader, _) -> deleteDirectory(reader)),
@@ -130,6 +130,21 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
   private static byte[] shiftBlocks(byte[] bytes) {
     int start = Math.min(BLOCK_LENGTH, bytes.length);
     return Arrays.copyOfRange(bytes, start, start + bytes.length);
+  }
+
+  /** Hangs the reads and writes of the open files, and then the opening of the directory. */
+  private void hangDisk(ManagedProcess reader, Duration duration)
+      throws IOException, InterruptedException {
+    Path flagFile = Files.createDirectories(getDirectory(reader)).resolveSibling("hangs");
+    if (reader.isReady() && DiskHangAgent.attachAgent(reader.getPid(), flagFile)) {
+      Files.createFile(flagFile);
+      try {
+        Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+      } finally {
+        Files.delete(flagFile);
+      }
+    }
+    blockOpen(reader, duration);
   }
 
   /** Replaces the lock with a FIFO, whose opening for writes blocks until it has a reader. */
