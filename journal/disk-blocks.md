@@ -92,4 +92,4 @@ Nine tenths of that was the fill of the full disks.
 - **The first codec used `MemorySegment` accessors for each chunk.** The filler of a starting reader spent two thirds of its samples there. Without the optimizing compiler, 600 MB of sparse sets took 67 s of CPU time,
   and 3.9 s on arrays. With it, they took 2.9 and 2.5 s.
 - **An id outside a segment's key range read the store,** because its reader has no role in that segment. The descriptor now answers it.
-- **The fault test can no longer hang a read.** Its FIFOs relied on a file being opened for each read. It now hangs the opening of the directory, and only `DiskFaultTest` hangs reads.
+- **The fault test can no longer hang a read.** Its FIFOs relied on a file being opened for each read. It now hangs the opening of the directory, and only `DiskFaultTest` hangs reads. [An agent](small-objects.md#hanging-a-read) has since restored that.

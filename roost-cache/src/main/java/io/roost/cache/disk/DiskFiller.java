@@ -54,11 +54,12 @@ final class DiskFiller {
 
   /**
    * Standby copies without checks get this fraction of the write rate, and each read of them counts
-   * as {@link #STANDBY_READ_BLOCKS} more. At full speed they took 0.4 cores from the checks.
+   * as at least {@link #MIN_STANDBY_READ_BLOCKS}. At full speed they took 0.4 cores from the
+   * checks.
    */
-  private static final int STANDBY_RATE_DIVISOR = 4;
+  private static final int STANDBY_RATE_DIVISOR = 2;
 
-  private static final int STANDBY_READ_BLOCKS = 16;
+  private static final int MIN_STANDBY_READ_BLOCKS = 32;
 
   /** New versions and finished reads wait for at most this many steps. */
   private static final int MAX_STEPS_IN_A_ROW = 32;
@@ -232,7 +233,10 @@ final class DiskFiller {
       standbyBudgetNanos =
           now
               - Math.min(now - standbyBudgetNanos, STEP_INTERVAL.toNanos())
-              + (long) (STANDBY_RATE_DIVISOR * (blockCount + STANDBY_READ_BLOCKS) * nanosPerBlock);
+              + (long)
+                  (STANDBY_RATE_DIVISOR
+                      * Math.max(blockCount, MIN_STANDBY_READ_BLOCKS)
+                      * nanosPerBlock);
     }
     return true;
   }

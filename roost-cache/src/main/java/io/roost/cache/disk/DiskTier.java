@@ -1,6 +1,5 @@
 package io.roost.cache.disk;
 
-import io.roost.protocol.placement.Assignment;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.LocalDisk;
@@ -11,6 +10,7 @@ import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.cache.peer.RangeFutures;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.roost.cache.disk;
 
-import java.util.OptionalLong;
 import io.roost.cache.disk.FillQueue.Candidate;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
 package io.roost.cache.load;
 
-import io.roost.protocol.placement.Assignment;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.memory.PageStore;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
@@ -60,8 +60,9 @@ public interface LocalDisk {
   @Nullable Lookup probeIds(SegmentVersion version, int[] sortedIds, boolean isCheck);
 
   /**
-   * Returns whether it is still copying the slots that it gains in the target. After a switch, their
-   * checks would wait for the store. False during the first fill, when no peer has them either.
+   * Returns whether it is still copying the slots that it gains in the target. After a switch,
+   * their checks would wait for the store. False during the first fill, when no peer has them
+   * either.
    */
   boolean isTakingOver(Assignment assignment);
 

@@ -1,6 +1,5 @@
 package io.roost.cache.disk;
 
-import io.roost.protocol.placement.Assignment;
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.PartitionScheme;
@@ -331,7 +331,7 @@ final class DiskFillTest {
   }
 
   @Test
-  void standbyCopiesWithoutChecksLoadAtAQuarterOfTheWriteRate() {
+  void standbyCopiesWithoutChecksLoadAtHalfTheWriteRate() {
     IntStream.range(0, 20).forEach(index -> disk.publishSegment("segment-" + index, 120));
     disk.assignment = DiskFixture.createAssignment(2);
     disk.writeBytesPerSecond = MIB;
@@ -342,7 +342,7 @@ final class DiskFillTest {
         disk.catalog.values().stream()
             .filter(version -> listRequests(version, Role.REPLICA).isEmpty())
             .count();
-    assertThat(disk.getElapsedTime()).isGreaterThan(Duration.ofMillis(4 * 120 * standbyCount));
+    assertThat(disk.getElapsedTime()).isGreaterThan(Duration.ofMillis(120 * (20 + standbyCount)));
     assertThat(disk.catalog.values()).allMatch(version -> disk.countMisses(version) == 0);
   }
 

@@ -136,7 +136,7 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
   private void hangDisk(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
     Path flagFile = Files.createDirectories(getDirectory(reader)).resolveSibling("hangs");
-    if (reader.isReady() && DiskHangAgent.attachAgent(reader.getPid(), flagFile)) {
+    if (reader.isListening() && DiskHangAgent.attachAgent(reader.getPid(), flagFile)) {
       Files.createFile(flagFile);
       try {
         Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));

@@ -9,6 +9,7 @@ import io.roost.query.admission.Overload;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One requested range and its attempts. Mutable fields are guarded by the scheduler's lock. */
 final class Fetch {
-  /** Corruption in transit does not repeat this often, so the stored bytes are corrupt. */
-  private static final int MAX_CORRUPT_READ_COUNT = 4;
 
   /** The time that a fetch has left if it starts as late as it may. */
   private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -134,7 +133,7 @@ final class Fetch {
   @Nullable RoostException recordCorruptRead(Throwable failure) {
     failureCount++;
     lastFailure = failure;
-    return ++corruptReadCount < MAX_CORRUPT_READ_COUNT
+    return ++corruptReadCount < StoreRetrier.MAX_CORRUPT_READ_COUNT
         ? null
         : createError(ErrorCode.CORRUPT_DATA, "failed verification " + corruptReadCount + " times");
   }
