@@ -342,7 +342,9 @@ final class DiskFillTest {
         disk.catalog.values().stream()
             .filter(version -> listRequests(version, Role.REPLICA).isEmpty())
             .count();
-    assertThat(disk.getElapsedTime()).isGreaterThan(Duration.ofMillis(120 * (20 + standbyCount)));
+    // Each copy counts twice, and the fill ends when the last one starts.
+    long chargedCount = 20 + standbyCount - 2;
+    assertThat(disk.getElapsedTime()).isGreaterThan(Duration.ofMillis(120 * chargedCount));
     assertThat(disk.catalog.values()).allMatch(version -> disk.countMisses(version) == 0);
   }
 
