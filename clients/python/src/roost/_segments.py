@@ -120,7 +120,7 @@ def get_history(
 def get_id_history(
     segment: str, id: int, *, limit: int = 100, max_version: int | None = None
 ) -> Call[IdHistory]:
-    """Return the loads that named `id` or replaced all ids, from the latest `limit` such versions."""
+    """Return the loads that named `id` or replaced all ids, in their latest `limit` versions."""
     return Call(
         "writer",
         "GET",

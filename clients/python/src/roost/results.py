@@ -99,7 +99,7 @@ class IdHistoryEntry:
     version: int
     published_at: str
     action: str
-    """`add`, `remove`, `replace`, `rollback`, `delete`, or `unknown` if its ids are not recorded."""
+    """`add`, `remove`, `replace`, `rollback`, `delete`, or `unknown` for unrecorded ids."""
     as_of: str | None
     superseded: bool
     """Whether an event with a greater time had already overruled it."""
