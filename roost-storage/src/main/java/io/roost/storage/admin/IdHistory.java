@@ -1,5 +1,6 @@
 package io.roost.storage.admin;
 
+import io.roost.storage.metadata.IdIndexBlock;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
@@ -116,7 +117,7 @@ public record IdHistory(long firstVersion, List<Entry> entries, @Nullable Long n
         .forEach(candidates::add);
     List<List<Entry>> matches = new ArrayList<>();
     candidates.headSet(maxVersion, true).reversed().stream()
-        .gather(Gatherers.windowFixed(IdIndex.PARALLELISM))
+        .gather(Gatherers.windowFixed(IdIndexBlock.MAX_VERSION_COUNT))
         .takeWhile(_ -> matches.size() <= limit)
         .forEachOrdered(versions ->
             index.readVersions(

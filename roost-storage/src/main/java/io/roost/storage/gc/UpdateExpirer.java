@@ -1,5 +1,7 @@
 package io.roost.storage.gc;
 
+import java.util.function.Function;
+import java.util.concurrent.Semaphore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.IdIndex;
 import io.roost.storage.metadata.IdIndexBlock;
@@ -26,7 +28,7 @@ import java.util.stream.LongStream;
  */
 final class UpdateExpirer {
   private static final int MAX_STEP_LENGTH = 256;
-  private static final int PARALLELISM = 128;
+  private static final int PARALLELISM = 64;
 
   /** No step starts later, so that a backlog delays no collection for long. */
   private static final Duration SEGMENT_TIME_LIMIT = Duration.ofSeconds(30);
@@ -42,6 +44,9 @@ final class UpdateExpirer {
   private final StorageEnvironment environment;
   private final StoreRetrier retrier;
   private final MetadataReader metadata;
+
+  /** Shared by all segments, so that a writer keeps most store connections for its loads. */
+  private final Semaphore requestPermits = new Semaphore(PARALLELISM);
 
   /** By segment, the time before which there is nothing to delete. */
   private final Map<String, Timer> timers = new ConcurrentHashMap<>();
@@ -116,34 +121,41 @@ final class UpdateExpirer {
     return freedBytes;
   }
 
-  /** A version without ids has nothing to delete. */
   private List<Version> readVersions(Pointer pointer, long firstVersion, int count) {
-    return environment.mapInParallel(
-        // The first load after a restore uploads its ids for the first number of a gap.
+    // The first load after a restore uploads its ids for the first number of a gap.
+    LongStream numbers =
         LongStream.iterate(
-                firstVersion,
-                number -> number <= pointer.getVersion(),
-                number -> Math.max(number + 1, pointer.gaps().roundUp(number)))
-            .limit(count)
-            .boxed()
-            .toList(),
+            firstVersion,
+            number -> number <= pointer.getVersion(),
+            number -> Math.max(number + 1, pointer.gaps().roundUp(number)));
+    return mapWithPermits(numbers.limit(count).boxed().toList(), number -> readVersion(pointer, number));
+  }
+
+  /** A version without ids has nothing to keep. */
+  private Version readVersion(Pointer pointer, long number) {
+    List<ObjectSummary> objects = new ArrayList<>();
+    store.forEachObject(UpdateIds.getPrefix(pointer.segment(), number), retrier, objects::add);
+    Duration retention = pointer.policy().updateRetention();
+    Deadline deadline =
+        objects.stream()
+            .map(ObjectSummary::lastModified)
+            .max(Comparator.naturalOrder())
+            .map(time -> Deadline.of(metadata.readRecordOrLost(pointer, number), time, retention))
+            .orElse(Deadline.PASSED);
+    return new Version(number, objects, deadline);
+  }
+
+  private <T, R> List<R> mapWithPermits(List<T> items, Function<T, R> function) {
+    return environment.mapInParallel(
+        items,
         PARALLELISM,
-        number -> {
-          List<ObjectSummary> objects = new ArrayList<>();
-          store.forEachObject(
-              UpdateIds.getPrefix(pointer.segment(), number), retrier, objects::add);
-          return new Version(
-              number,
-              objects,
-              objects.stream()
-                  .map(ObjectSummary::lastModified)
-                  .max(Comparator.naturalOrder())
-                  .map(storeTime ->
-                      Deadline.of(
-                          metadata.readRecordOrLost(pointer, number),
-                          storeTime,
-                          pointer.policy().updateRetention()))
-                  .orElse(Deadline.PASSED));
+        item -> {
+          requestPermits.acquireUninterruptibly();
+          try {
+            return function.apply(item);
+          } finally {
+            requestPermits.release();
+          }
         });
   }
 
@@ -186,8 +198,13 @@ final class UpdateExpirer {
   }
 
   private void deleteObjects(List<ObjectSummary> objects) {
-    environment.forEachInParallel(
-        objects, PARALLELISM, object -> retrier.run(() -> store.delete(object.key())));
+    var _ =
+        mapWithPermits(
+            objects,
+            object -> {
+              retrier.run(() -> store.delete(object.key()));
+              return object;
+            });
   }
 
   private static List<ObjectSummary> listObjects(List<Version> versions) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * its range, so it costs time and never changes an answer. See journal/history-by-id.md.
  */
 public final class IdIndex {
-  public static final int PARALLELISM = 256;
+  /** Leaves most of a writer's store connections to its loads. */
+  public static final int PARALLELISM = 64;
 
   /** Bounds the ids in memory, and those of a block. */
   private static final long MAX_BATCH_ID_COUNT = 4 << 20;
