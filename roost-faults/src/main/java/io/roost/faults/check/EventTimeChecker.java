@@ -8,6 +8,7 @@ import io.roost.faults.trace.TimedLoad;
 import io.roost.faults.trace.TimedLoad.Change;
 import io.roost.faults.trace.Trace;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks the segment with event time. The history says which loads a version holds, and only their
@@ -29,6 +31,7 @@ final class EventTimeChecker {
   private final Report report;
   private final Map<Long, Set<Long>> idsByVersion = new HashMap<>(Map.of(1L, Set.of()));
   private final Map<Long, List<String>> loadNamesByVersion = new TreeMap<>();
+  private final Set<Event.IdEntry> expectedEntries = new HashSet<>();
 
   EventTimeChecker(Coverage coverage, Report report) {
     this.coverage = coverage;
@@ -50,6 +53,7 @@ final class EventTimeChecker {
         .filter(
             read -> read.outcome() != Outcome.VERSION_EXPIRED || !hasVersion(read.version() + 1))
         .forEach(this::checkRead);
+    checkIdHistory(trace.readEvents(Event.IdEntry.class));
     List<Event.LatestCheck> checks = trace.readEvents(Event.LatestCheck.class);
     checks.forEach(check -> checkLatest(check, calls));
     report.addMeasurement("Event-time versions", idsByVersion.size());
@@ -77,6 +81,7 @@ final class EventTimeChecker {
           report.addViolation(Promise.P16, "history has a gap or an unknown load", version);
           return;
         }
+        addExpectedEntries(version, load);
         boolean isRepeat = !committedNames.add(name);
         coverage.countCase(Case.TIMED_REPEAT, isRepeat);
         for (Change change : load.changes()) {
@@ -97,6 +102,34 @@ final class EventTimeChecker {
               .map(Change::id)
               .collect(Collectors.toSet()));
     });
+  }
+
+  /** A request's entries are its latest addition and its latest removal of the id. */
+  private void addExpectedEntries(long version, TimedLoad load) {
+    Map<String, Long> secondByAction = new HashMap<>();
+    for (Change change : load.changes()) {
+      if (change.id() == TimedLoad.AUDITED_ID) {
+        String action = change.isAddition() ? "add" : "remove";
+        secondByAction.merge(
+            load.kind() == TimedLoad.Kind.EXPORT ? "replace" : action,
+            change.epochSecond(),
+            Math::max);
+      }
+    }
+    secondByAction.forEach((action, second) ->
+        expectedEntries.add(
+            new Event.IdEntry(
+                version, load.name(), action, Instant.ofEpochSecond(second).toString())));
+  }
+
+  private void checkIdHistory(List<Event.IdEntry> entries) {
+    Set<Event.IdEntry> actualEntries =
+        entries.stream().filter(entry -> entry.version() > 1).collect(Collectors.toSet());
+    Stream.concat(actualEntries.stream(), expectedEntries.stream())
+        .filter(entry -> actualEntries.contains(entry) != expectedEntries.contains(entry))
+        .forEach(entry ->
+            report.addViolation(Promise.P16, "history of an id differs from its loads", entry));
+    report.addMeasurement("Entries in the history of an id", actualEntries.size());
   }
 
   private void checkCall(Event.TimedCall call, FaultTimeline faults) {

@@ -156,6 +156,9 @@ public sealed interface Event {
   /** An entry of that segment's history at the end of the run. */
   record TimedVersion(long version, List<String> loadNames) implements Event {}
 
+  /** An entry of the history of {@link TimedLoad#AUDITED_ID}. {@code asOf} is in RFC 3339. */
+  record IdEntry(long version, String loadName, String action, String asOf) implements Event {}
+
   /** A check of all its ids with {@code @latest}. */
   record LatestCheck(long startMicros, UpdateRead read) implements Event {}
 

@@ -10,6 +10,9 @@ import java.util.List;
 public record TimedLoad(String name, Kind kind, List<Change> changes) {
   public static final String SEGMENT = "event-time";
 
+  /** The id whose history is read at the end of a run. */
+  public static final long AUDITED_ID = 1L << 31;
+
   /** The request that carries the changes. Only events may differ in time. */
   public enum Kind {
     EVENTS,

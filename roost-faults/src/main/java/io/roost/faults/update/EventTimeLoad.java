@@ -103,6 +103,16 @@ public final class EventTimeLoad implements AutoCloseable {
         new Event.TimedVersion(
             entry.required("version").longValue(),
             List.of(entry.required("source").asString().split(" ", -1))));
+    for (JsonNode entry : recorder.fetchHistory("&id=" + TimedLoad.AUDITED_ID)) {
+      clients
+          .trace()
+          .writeEvent(
+              new Event.IdEntry(
+                  entry.required("version").longValue(),
+                  entry.required("source").asString(),
+                  entry.required("action").asString(),
+                  entry.required("as_of").asString("")));
+    }
   }
 
   private TimedLoad chooseLoad() {

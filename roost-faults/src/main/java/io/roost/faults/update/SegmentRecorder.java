@@ -11,6 +11,7 @@ import io.roost.faults.trace.TraceWriter;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -126,15 +127,25 @@ final class SegmentRecorder {
 
   void recordHistory(Function<JsonNode, Event> entryParser)
       throws IOException, InterruptedException {
+    for (JsonNode entry : fetchHistory("")) {
+      trace.writeEvent(entryParser.apply(entry));
+      readVersions(entry.required("version").longValue());
+    }
+  }
+
+  /** Returns the entries of all pages. Each of {@code parameters} starts with an ampersand. */
+  List<JsonNode> fetchHistory(String parameters) throws IOException, InterruptedException {
+    List<JsonNode> entries = new ArrayList<>();
     String cursor = "";
     do {
-      JsonNode body = fetchFromWriters("/history" + (cursor.isEmpty() ? "" : "?cursor=" + cursor));
-      for (JsonNode entry : body.required("history")) {
-        trace.writeEvent(entryParser.apply(entry));
-        readVersions(entry.required("version").longValue());
-      }
-      cursor = body.hasNonNull("next_cursor") ? body.required("next_cursor").asString() : "";
+      JsonNode body = fetchFromWriters("/history?limit=100" + parameters + cursor);
+      body.required("history").forEach(entries::add);
+      cursor =
+          body.hasNonNull("next_cursor")
+              ? "&cursor=" + body.required("next_cursor").asString()
+              : "";
     } while (!cursor.isEmpty());
+    return entries;
   }
 
   private JsonNode fetchFromWriters(String pathSuffix) throws IOException, InterruptedException {

@@ -53,6 +53,14 @@ class EventTimeCheckerTest extends UpdateTraceFixture {
     assertViolation("P6 @latest missed");
   }
 
+  @Test
+  void rejectsAHistoryOfAnIdThatLacksASupersededEvent() throws IOException {
+    publishChange(3, new Change(TimedLoad.AUDITED_ID, true, 2));
+    publishChange(4, new Change(TimedLoad.AUDITED_ID, false, 1));
+    writer.writeEvent(new Event.IdEntry(3, "load-3", "add", "1970-01-01T00:00:02Z"));
+    assertViolation("P16 history of an id differs from its loads: 1");
+  }
+
   private void publishChange(long version, Change change) {
     var load = new TimedLoad("load-" + version, TimedLoad.Kind.EVENTS, List.of(change));
     writer.writeEvent(

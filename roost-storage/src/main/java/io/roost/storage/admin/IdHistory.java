@@ -1,6 +1,5 @@
 package io.roost.storage.admin;
 
-import io.roost.storage.metadata.IdIndexBlock;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
@@ -8,6 +7,7 @@ import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.IdIndex;
+import io.roost.storage.metadata.IdIndexBlock;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.TokenNames;

@@ -1,7 +1,5 @@
 package io.roost.storage.gc;
 
-import java.util.function.Function;
-import java.util.concurrent.Semaphore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.IdIndex;
 import io.roost.storage.metadata.IdIndexBlock;
@@ -19,6 +17,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -128,7 +128,8 @@ final class UpdateExpirer {
             firstVersion,
             number -> number <= pointer.getVersion(),
             number -> Math.max(number + 1, pointer.gaps().roundUp(number)));
-    return mapWithPermits(numbers.limit(count).boxed().toList(), number -> readVersion(pointer, number));
+    return mapWithPermits(
+        numbers.limit(count).boxed().toList(), number -> readVersion(pointer, number));
   }
 
   /** A version without ids has nothing to keep. */
