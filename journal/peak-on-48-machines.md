@@ -30,8 +30,8 @@ No answer was wrong or stale, and peak RSS was 1,019 MiB.
 | Phase | Half, 90%, last of the machines, s | Limit | Why the last were last |
 | --- | --- | --- | --- |
 | Load | 131, 133, 146 | 19 s: 4.6 GiB a shard at the disk's 254 MB/s | All waited for the three metadata shards, which took 9,000 PUT/s each on 3.3 cores. The last loader also wrote the catalog. |
-| Start, until the port opens | 6.4, 7.2, 9.3 | 1 s for the JVM | 4-5 s are the warm-up. The two last were also last in the load: slower machines, presumably. |
-| Start, until ready | 16.6, 16.9, 20.3 | 2 s: the JVM, and a 60 MB snapshot at 90 MB/s | The same two. Half of the cores were idle. |
+| Start, until the port opens | 6.4, 7.2, 9.3 | 1 s for the JVM | 4-5 s are the warm-up. The two last were slower machines: they completed 15 and 34 of its 48 rounds. |
+| Start, until ready | 16.6, 16.9, 20.3 | 2 s: the JVM, and a 60 MB snapshot at 90 MB/s | The same two. One thread loaded the snapshot for 6.3 s, and half of the cores were idle. |
 | Disk fill | Not finished after 7 minutes | 80 s: 5.1 GiB a reader at 64 MiB/s | The disks held 411 GiB and still took 12 MB/s each, yet 0.6% of the checks read the store. |
 
 | Phase | Checks/s | p50, p99, ms | Limit: the echo's p50, p99 at that time | p99 of the median, 90th-percentile and worst driver | Failed | Waited for the disk, the store |
@@ -46,6 +46,7 @@ No answer was wrong or stale, and peak RSS was 1,019 MiB.
 | Warm, with no publishes or counts | 410,000 | failed | | failed | Most, from second 10 | |
 
 The last row has 39 drivers of a run at 500,000/s, which I stopped after 90 s; nine missed their start. No fault was injected.
+Three readers were being profiled during the first campaign start, which probably made it worse.
 
 | Mean cores of a machine's 4 | Event loops | Collector | Compiler | Cache, fill and fetch threads | Rest of the reader | Kernel's part of those | Driver or loader | Store, echo | Tunnels | Steal | Idle | Disk busy | MB/s sent |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -67,6 +68,18 @@ The last row has 39 drivers of a run at 500,000/s, which I stopped after 90 s; n
 | Store reads, in the steady p99 | 0.65% of the checks waited 20-80 ms for the store, and a batch waits for its slowest id. The sampled failures were all refusals of the budgets for store reads. |
 | Too few cores, in the p50 | The event loops waited for a core twice as long as they ran. Background filling cost twice as much as checks, and the tunnels more than the whole reader. |
 | The test store's clock | Each publish read the clocks of all 54 shards, which was 58% of the publisher's CPU time. Publishes took 1.9 s at the median and 17 s at p99. |
+
+## Loading the snapshot
+
+A reader refuses checks from its port's opening until it has the catalog. `SegmentTable` copied a whole block for each entry, and searched it first.
+A snapshot is in name order, so a name above all others now needs no search, and such rows are appended 512 bytes at a time.
+
+| A million entries from a file, in a new JVM on two cores of a busy VM | Seconds | Allocated, MiB |
+| --- | --- | ---: |
+| 6fae1d95 | 4.3 | 2,309 |
+| 3c3eff70, which compares fewer names | 2.4, 2.8, 3.1 | 2,130 |
+| With the buffer, alternating with those | 1.5, 1.6, 1.4 | 708 |
+| The limit: decoding alone, compiled | 0.15 | 257 |
 
 ## The benchmark's own faults
 

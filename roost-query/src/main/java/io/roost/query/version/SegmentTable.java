@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows are packed in name order into blocks of up to {@link #MAX_BLOCK_LENGTH} bytes, so that a
  * segment costs about 35 bytes, the distinct part of its name, and no object of its own.
  *
+ * <p>A snapshot arrives in name order, so rows that follow all others collect in a buffer. They
+ * join the last block when the buffer is full or a row is read.
+ *
  * <p>A row is confirmed if the catalog, as last followed, holds exactly its entry.
  */
 final class SegmentTable {
@@ -38,7 +41,9 @@ final class SegmentTable {
   /** Blocks by the lowest name that they may hold. */
   private final NavigableMap<String, byte[]> blocks = new TreeMap<>(Map.of("", new byte[0]));
 
-  private final ByteBuffer output = ByteBuffer.allocate(MAX_BLOCK_LENGTH + RowCodec.MAX_ROW_LENGTH);
+  private final ByteBuffer output = ByteBuffer.allocate(2 * MAX_BLOCK_LENGTH);
+  private final ByteBuffer appendedRows = ByteBuffer.allocate(MAX_BLOCK_LENGTH);
+  private String greatestName = "";
   private int liveSegmentCount;
   private int unconfirmedCount;
   private long heapBytes;
@@ -49,7 +54,7 @@ final class SegmentTable {
   }
 
   long getHeapBytes() {
-    return heapBytes;
+    return heapBytes + appendedRows.position();
   }
 
   /** Returns the entry of {@code segment}, which has version 0 if the name is unknown. */
@@ -85,6 +90,10 @@ final class SegmentTable {
   /** Stores {@code entry} in a confirmed row. */
   void putEntry(CatalogEntry entry) {
     String name = SegmentNames.checkName(entry.segment());
+    if (followsAllRows(name)) {
+      appendRow(entry);
+      return;
+    }
     Map.Entry<String, byte[]> floor = findBlock(entry.segment());
     byte[] block = floor.getValue();
     var cursor = new RowCodec.Cursor(block);
@@ -98,12 +107,37 @@ final class SegmentTable {
     } else if (cursor.hasRow()) {
       CatalogEntry next = cursor.readEntry(cursor.readName(name));
       RowCodec.writeRow(
-          output,
-          next,
-          cursor.getMarks(),
-          Arrays.mismatch(name.getBytes(US_ASCII), next.segment().getBytes(US_ASCII)));
+          output, next, cursor.getMarks(), countSharedCharacters(name, next.segment()));
     }
     putBlock(floor.getKey(), finishBlock(block, cursor.getEndOffset()));
+  }
+
+  private boolean followsAllRows(String segment) {
+    return segment.compareTo(greatestName) > 0;
+  }
+
+  private void appendRow(CatalogEntry entry) {
+    RowCodec.writeRow(appendedRows, entry, 0, countSharedCharacters(greatestName, entry.segment()));
+    greatestName = entry.segment();
+    liveSegmentCount += entry.data() == null ? 0 : 1;
+    if (appendedRows.position() >= MAX_BLOCK_LENGTH / 4) {
+      flushAppendedRows();
+    }
+  }
+
+  private void flushAppendedRows() {
+    if (appendedRows.position() > 0) {
+      Map.Entry<String, byte[]> last = requireNonNull(blocks.lastEntry());
+      byte[] block =
+          Arrays.copyOf(last.getValue(), last.getValue().length + appendedRows.position());
+      appendedRows.get(0, block, last.getValue().length, appendedRows.position()).clear();
+      putBlock(last.getKey(), block);
+    }
+  }
+
+  /** Requires different names. */
+  private static int countSharedCharacters(String first, String second) {
+    return Arrays.mismatch(first.getBytes(US_ASCII), second.getBytes(US_ASCII));
   }
 
   /** Lists up to {@code limit} live segments with {@code prefix} that follow {@code startAfter}. */
@@ -130,12 +164,16 @@ final class SegmentTable {
   }
 
   private RowCodec.@Nullable Cursor findRow(String segment) {
+    if (followsAllRows(segment)) {
+      return null;
+    }
     var cursor = new RowCodec.Cursor(findBlock(segment).getValue());
     cursor.seekRow(segment);
     return cursor.isAtTarget() ? cursor : null;
   }
 
   private void updateAllMarks(IntUnaryOperator change) {
+    flushAppendedRows();
     for (byte[] block : blocks.values()) {
       for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
         updateMarks(cursor, change.applyAsInt(cursor.getMarks()));
@@ -149,6 +187,7 @@ final class SegmentTable {
   }
 
   private Map.Entry<String, byte[]> findBlock(String segment) {
+    flushAppendedRows();
     return requireNonNull(blocks.floorEntry(segment));
   }
 

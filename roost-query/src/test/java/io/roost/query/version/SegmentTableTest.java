@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +66,35 @@ class SegmentTableTest {
       isUnconfirmed.forEach(
           (segment, expected) -> assertThat(table.isUnconfirmed(segment)).isEqualTo(expected));
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void rowsInNameOrderAreVisibleToEveryLaterOperation(long seed) {
+    Random random = new Random(seed);
+    TreeMap<String, CatalogEntry> snapshot = new TreeMap<>();
+    Stream.generate(() -> createEntry(random))
+        .limit(4000)
+        .forEach(entry -> snapshot.put(entry.segment(), entry));
+    SegmentTable table = new SegmentTable();
+    List<SegmentVersion> live = new ArrayList<>();
+    for (CatalogEntry entry : snapshot.values()) {
+      assertThat(table.getEntry(entry.segment()).version()).isZero();
+      table.putEntry(entry);
+      Stream.ofNullable(entry.data()).forEach(live::add);
+      switch (random.nextInt(200)) {
+        case 0 -> assertThat(table.getEntry(entry.segment())).isEqualTo(entry);
+        case 1 -> assertThat(table.listSegments("", "", Integer.MAX_VALUE)).isEqualTo(live);
+        case 2 -> table.putEntry(entry);
+        case 3 -> {
+          table.beginReload();
+          table.finishReload();
+          assertThat(table.isUnconfirmed(entry.segment())).isTrue();
+        }
+        default -> assertThat(table.getLiveSegmentCount()).isEqualTo(live.size());
+      }
+    }
+    snapshot.forEach((name, entry) -> assertThat(table.getEntry(name)).isEqualTo(entry));
   }
 
   private static String createName(Random random) {
