@@ -39,7 +39,7 @@ final class BenchCacheCommand implements Runnable {
   @Option(
       names = "--kill",
       paramLabel = "N",
-      description = "Readers that die after the warm-up, without a handover.")
+      description = "Readers that die after the warm-up, zone by zone, without a handover.")
   private int killedReaderCount;
 
   @Option(

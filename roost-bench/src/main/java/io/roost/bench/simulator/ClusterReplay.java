@@ -1,5 +1,6 @@
 package io.roost.bench.simulator;
 
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roost.bench.driver.Scenario;
@@ -98,12 +99,13 @@ final class ClusterReplay extends Replay {
     return statistics;
   }
 
-  /** The last readers die, since the first ones have the real caches. */
+  /** Readers die zone by zone, and the last ones first, since the others have the real caches. */
   private void startMeasuring() {
     cluster.takeCounters();
     int aliveCount = settings.readerCount() - settings.killedReaderCount();
     cluster.listReaders().stream()
-        .skip(settings.restartsFleet() ? 0 : aliveCount)
+.sorted(Comparator.comparingInt(reader -> reader.machineIndex % settings.zoneCount()))
+ .skip(settings.restartsFleet() ? 0 : aliveCount)
         .forEach(SimulatedReader::kill);
     IntStream.range(0, settings.restartsFleet() ? aliveCount : 0).forEach(cluster::startReader);
   }

@@ -1,5 +1,6 @@
 package io.roost.client.rpc;
 
+import java.util.random.RandomGenerator;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The delay before a retry or a probe. */
@@ -10,7 +11,11 @@ public final class Backoff {
 
   /** Returns {@code baseNanos}, doubled for each earlier failure up to 8x, plus up to 50%. */
   public static long computeDelayNanos(long baseNanos, int earlierFailureCount) {
+    return computeDelayNanos(baseNanos, earlierFailureCount, ThreadLocalRandom.current());
+  }
+
+  static long computeDelayNanos(long baseNanos, int earlierFailureCount, RandomGenerator random) {
     long delayNanos = baseNanos << Math.min(earlierFailureCount, MAX_SHIFT);
-    return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 2);
+    return delayNanos + random.nextLong(delayNanos / 2);
   }
 }

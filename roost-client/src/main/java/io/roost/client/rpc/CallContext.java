@@ -1,5 +1,7 @@
 package io.roost.client.rpc;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 import io.roost.client.AttemptListener;
 import io.roost.protocol.RequestClass;
 import java.util.EnumMap;
@@ -17,6 +19,7 @@ public final class CallContext {
 
   public final AttemptListener attemptListener;
   final long maxOutageNanos;
+ final RandomGenerator random;
   final LongAdder failureCount = new LongAdder();
 
   /** Runs a task after a delay in nanoseconds. */
@@ -34,7 +37,7 @@ public final class CallContext {
    * @param maxOutageNanos the total backoff of one call for unavailable readers or store
    */
   public CallContext(AttemptListener attemptListener, long maxOutageNanos) {
-    this(attemptListener, maxOutageNanos, System::nanoTime, CallContext::scheduleTask);
+    this(attemptListener, maxOutageNanos, System::nanoTime, CallContext::scheduleTask, () -> ThreadLocalRandom.current().nextLong());
   }
 
   /** Rounds the due time up, so that the retries of an overload share the timer's wake-ups. */
@@ -45,17 +48,15 @@ public final class CallContext {
         .execute(task);
   }
 
-  CallContext(
-      AttemptListener attemptListener,
-      long maxOutageNanos,
-      LongSupplier nanoClock,
-      ObjLongConsumer<Runnable> timer) {
+  /** Creates a context whose calls a simulation can replay. */
+  public CallContext( AttemptListener attemptListener, long maxOutageNanos, LongSupplier nanoClock, ObjLongConsumer<Runnable> timer, RandomGenerator random) {
+  this.random = random;
     this.attemptListener = attemptListener;
     this.maxOutageNanos = maxOutageNanos;
     this.nanoClock = nanoClock;
     this.timer = timer;
     for (RequestClass requestClass : RequestClass.values()) {
-      budgets.put(requestClass, new RetryBudget(nanoClock, timer));
+      budgets.put(requestClass, new RetryBudget(nanoClock, timer, random));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.roost.client.rpc;
 
+import java.util.random.RandomGenerator;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -63,7 +64,8 @@ final class RetryBudget {
 
   private final LongSupplier nanoClock;
   private final ObjLongConsumer<Runnable> timer;
-  private final LongAdder replyCount = new LongAdder();
+  private final RandomGenerator random;
+ private final LongAdder replyCount = new LongAdder();
   private volatile boolean hasWaiters;
 
   // Guarded by this. The balances are in replies.
@@ -84,7 +86,8 @@ final class RetryBudget {
           Comparator.<Waiter>comparingInt(waiter -> waiter.schedule.roundCount)
               .thenComparingLong(waiter -> -waiter.sequence));
 
-  RetryBudget(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer) {
+  RetryBudget(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer, RandomGenerator random) {
+ this.random = random;
     this.nanoClock = nanoClock;
     this.timer = timer;
   }
@@ -196,7 +199,7 @@ final class RetryBudget {
   /** Backoff is bounded by the probe's own wait, so that later calls get a probe in their time. */
   private long computeProbeIntervalNanos(Schedule probe) {
     long backoffNanos =
-        Backoff.computeDelayNanos(probe.hintNanos, probe.isOverload ? unansweredProbeCount : 0);
+        Backoff.computeDelayNanos(probe.hintNanos, probe.isOverload ? unansweredProbeCount : 0, random);
     long remainingNanos = probe.expiryNanos - nanoClock.getAsLong();
     return Math.max(probe.hintNanos, Math.min(backoffNanos, remainingNanos / 2));
   }

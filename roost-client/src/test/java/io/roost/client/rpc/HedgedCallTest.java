@@ -53,8 +53,7 @@ class HedgedCallTest {
           () -> nowNanos,
           (task, delayNanos) -> {
             lastDelayNanos = delayNanos;
-            timerTasks.add(new TimerTask(nowNanos + delayNanos, task));
-          });
+            timerTasks.add(new TimerTask(nowNanos + delayNanos, task)); }, new Random());
   private final RetryBudget budget = context.getBudget(RequestClass.CHECK);
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.client.rpc;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RetryBudgetTest {
-  private final RetryBudget budget = new RetryBudget(() -> 0, (task, delayNanos) -> {});
+  private final RetryBudget budget = new RetryBudget(() -> 0, (task, delayNanos) -> {}, new Random());
   private final List<String> startedNames = new ArrayList<>();
 
   @Test

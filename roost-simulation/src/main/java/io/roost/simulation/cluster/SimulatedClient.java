@@ -1,5 +1,11 @@
 package io.roost.simulation.cluster;
 
+import java.util.SplittableRandom;
+import io.roost.protocol.RequestContext;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.Deadline;
+import io.roost.client.rpc.HedgedCall;
+import io.roost.client.rpc.CallContext;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,19 +31,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One zone's client, with the real {@link Router}, and the path of its checks through the readers.
- * It knows every segment's layout, and fails a check once no reader is left to try, or its read has
- * been refused until its deadline.
+ * It knows every segment's layout. A check fails at once if no reader accepts it. One that waits for a load becomes a real {@link HedgedCall}, with its backoff, retry budget and deadline.
  */
 final class SimulatedClient {
   private static final int MAX_SEED_COUNT = 24;
   private static final int MAX_ATTEMPT_COUNT = 32;
 
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final long RETRY_DELAY_NANOS = TIMEOUT_NANOS / 10;
-
   final Router router;
   private final SimulatedCluster cluster;
   private final String zone;
+ private final CallContext context;
+
+/** Only the real caches miss, so only their share of the replies pays for retries. */
+ private double uncreditedReplyCount;
 
   SimulatedClient(SimulatedCluster cluster, int zoneIndex, long randomSeed) {
     this.cluster = cluster;
@@ -53,95 +60,60 @@ final class SimulatedClient {
     router =
         new Router(
             endpoints, new Router.Settings(seeds, true, zone), cluster.clock::getNanos, randomSeed);
+    context =
+        new CallContext(
+            (_, _) -> {},
+            TIMEOUT_NANOS,
+            cluster.clock::getNanos,
+            (task, delayNanos) -> cluster.clock.schedule(Math.max(0, delayNanos), task),
+            new SplittableRandom(randomSeed));
   }
 
   /** See {@link SimulatedCluster#runCheck}. */
   boolean runCheck(SegmentVersion[] operands, int id, IntPredicate isDecisive) {
     ClusterCounters counters = cluster.counters;
     counters.checkCount++;
-    SimulatedReader reader = findReader(operands, id);
-    if (reader == null) {
+    Router.Route route = createRoute(operands, id);
+    Endpoint endpoint = findEndpoint(route);
+    SimulatedReader reader = endpoint == null ? null : SimulatedEndpoints.connect(endpoint);
+    if (endpoint == null || reader == null) {
       counters.failedCount++;
       return false;
     }
-    counters.requestCounts[reader.machineIndex]++;
-    int selfIndex = reader.getDriver().getAssignment().getServingIndex();
-    var placements = new SegmentPlacement[operands.length];
-    boolean hasAllOperands = true;
-    for (int i = 0; i < operands.length; i++) {
-      placements[i] = reader.locateVersion(operands[i]);
-      hasAllOperands &= placements[i].isReplica(id, selfIndex);
-    }
-    counters.forwardedCount += hasAllOperands ? 0 : 1;
-    counters.inZoneCount +=
-        hasAllOperands && reader.getDriver().getSelf().zone().equals(zone) ? 1 : 0;
-    counters.singleCopyCount += countSingleCopies(placements[0], operands[0], id);
-    var missedOperands = new BitSet();
-    for (int i = 0; i < operands.length; i++) {
-      if (!reader.probeCache(operands[i], id, placements[i].isReplica(id, selfIndex))) {
-        missedOperands.set(i);
-      } else if (isDecisive.test(i)) {
-        return false;
-      }
-    }
-    boolean isForwarded = false;
-    boolean isDecided = false;
-    List<CompletableFuture<?>> loads = new ArrayList<>();
-    for (int i = missedOperands.nextSetBit(0); i >= 0; i = missedOperands.nextSetBit(i + 1)) {
-      SimulatedReader replica = reader.findReplica(placements[i], id);
-      isForwarded |= !replica.equals(reader);
-      counters.requestCounts[replica.machineIndex] += replica.equals(reader) ? 0 : 1;
-      if (replica.probeCache(operands[i], id, /* isReplica= */ true)) {
-        isDecided |= isDecisive.test(i);
-      } else {
-        SegmentCache cache = requireNonNull(replica.cache);
-        counters.missCount += cluster.getMissWeight();
-        counters.twoReadMissCount +=
-            cache.needsTwoReads(operands[i], id) ? cluster.getMissWeight() : 0;
-        int servingIndex = replica.getDriver().getAssignment().getServingIndex();
-        counters.replicaMissCounts[replica.machineIndex] +=
-            replica.locateVersion(operands[i]).isReplica(id, servingIndex) ? 1 : 0;
-        loads.add(loadPage(replica, operands[i], id, cluster.clock.getNanos() + TIMEOUT_NANOS));
-      }
-    }
-    if (isForwarded && operands.length > 1) {
-      reader.recordForwardedCheck(Arrays.stream(operands).map(SegmentVersion::segment).toList());
-    }
-    if (loads.isEmpty() || isDecided) {
+    var check = new SimulatedCheck(cluster, operands, id, isDecisive);
+    check.countRouting(reader, zone, counters);
+    CompletableFuture<?> answer = check.evaluate(reader, counters);
+    if (answer == null) {
+      uncreditedReplyCount += 1 / cluster.getMissWeight();
+      context.recordReplies(RequestClass.CHECK, (int) uncreditedReplyCount);
+      uncreditedReplyCount %= 1;
       return false;
     }
-    var _ =
-        CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, failure) ->
-                counters.failedCount += failure == null ? 0 : cluster.getMissWeight());
-    return true;
-  }
+    var deadline = new Deadline(cluster.clock.getNanos() + TIMEOUT_NANOS);
+    var call =
+        new HedgedCall<Boolean, Boolean>(
+            context, check, RequestContext.of(deadline, RequestClass.CHECK), null) {
+          @Override
+          protected @Nullable Endpoint selectEndpoint(Scope scope, List<Endpoint> excluded) {
+            return router.findEndpoint(route, scope, excluded, cluster.clock.getNanos());
+          }
 
-  /** A refused check is routed again after a backoff, until its deadline. */
-  private CompletableFuture<?> loadPage(
-      SimulatedReader replica, SegmentVersion version, int id, long deadlineNanos) {
-    replica.pendingCheckCount++;
-    return requireNonNull(replica.cache)
-        .load(version, id)
-        .whenComplete((_, _) -> replica.pendingCheckCount--)
-        .thenAccept(_ -> {})
-        .exceptionallyComposeAsync(
-            failure -> {
-              SimulatedReader reader = findReader(new SegmentVersion[] {version}, id);
-              if (reader == null || cluster.clock.getNanos() >= deadlineNanos) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              SimulatedReader next = reader.findReplica(reader.locateVersion(version), id);
-              return next.cache == null
-                  ? CompletableFuture.allOf()
-                  : loadPage(next, version, id, deadlineNanos).thenAccept(_ -> {});
-            },
-            task -> cluster.clock.schedule(RETRY_DELAY_NANOS, task));
+          @Override
+          protected Boolean convertReply(Boolean reply, Endpoint source, int epoch) {
+            return reply;
+          }
+        };
+    check.watchAttempt(endpoint, answer, deadline, call.adoptAttempt(endpoint, () -> {}));
+    var _ =
+        call.whenComplete(
+            (_, failure) -> counters.failedCount += failure == null ? 0 : cluster.getMissWeight());
+    return true;
   }
 
   /** Returns the number of ids that miss. */
   int runBatch(SegmentVersion version, int[] sortedIds) {
-    SimulatedReader reader = findReader(new SegmentVersion[] {version}, sortedIds[0]);
+    Endpoint endpoint = findEndpoint(createRoute(new SegmentVersion[] {version}, sortedIds[0]));
+    SimulatedReader reader = endpoint == null ? null : SimulatedEndpoints.connect(endpoint);
     if (reader == null) {
       return 0;
     }
@@ -161,8 +133,7 @@ final class SimulatedClient {
     return missCount;
   }
 
-  private @Nullable SimulatedReader findReader(SegmentVersion[] operands, int id) {
-    var route =
+  private static Router.Route createRoute(SegmentVersion[] operands, int id) { return
         new Router.Route(
             placement -> {
               var placements = new SegmentPlacement[operands.length];
@@ -172,7 +143,11 @@ final class SimulatedClient {
               return placements;
             },
             id);
-    List<Endpoint> failed = new ArrayList<>();
+}
+
+/** Returns the first endpoint that accepts a check. */
+private @Nullable Endpoint findEndpoint(Router.Route route) {
+ List<Endpoint> failed = new ArrayList<>();
     while (failed.size() < MAX_ATTEMPT_COUNT) {
       Endpoint endpoint = router.findEndpoint(route, Scope.ALL, failed, cluster.clock.getNanos());
       if (endpoint == null) {
@@ -180,28 +155,11 @@ final class SimulatedClient {
       }
       SimulatedReader reader = SimulatedEndpoints.connect(endpoint);
       if (reader != null) {
-        router.recordEpoch(endpoint, reader.getDriver().getAssignment().getAssignment().epoch());
-        return reader;
+        router.recordEpoch(endpoint, reader.getDriver().getAssignment().getAssignment().epoch()); return endpoint;
       }
       failed.add(endpoint);
     }
     return null;
   }
 
-  /** An empty key, or a standby with a modelled cache, counts as a second copy. */
-  private double countSingleCopies(SegmentPlacement placement, SegmentVersion version, int id) {
-    if (placement.getChoiceCount() <= 1 || placement.getReplicaCount() > 1) {
-      return placement.getChoiceCount() <= 1 ? 1 : 0;
-    }
-    Member member = placement.getTopology().getMember(placement.getChoice(id, 1));
-    SimulatedReader standby = cluster.findReader(member.address().port() - 1);
-    PageDirectory directory = cluster.catalog.getObject(version).directory;
-    int page = directory.findPage(id >>> 16);
-    return page < 0
-            || standby == null
-            || standby.cache == null
-            || standby.cache.hasPage(version, directory.getFirstKey(page))
-        ? 0
-        : cluster.getMissWeight();
   }
-}

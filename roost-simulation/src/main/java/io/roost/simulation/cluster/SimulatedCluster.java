@@ -34,6 +34,10 @@ public final class SimulatedCluster {
   final MemorySegment readBuffer = MemorySegment.ofArray(new byte[RangeFetcher.MAX_LENGTH]);
   ClusterCounters counters;
 
+/** Nothing reads these. */
+ final ClusterCounters retryCounters;
+
+
   private final SplittableRandom random;
   private final @Nullable SimulatedReader[] readers;
   private final List<SimulatedClient> clients = new ArrayList<>();
@@ -45,7 +49,8 @@ public final class SimulatedCluster {
     random = new SplittableRandom(settings.seed());
     readers = new SimulatedReader[settings.readerCount()];
     counters = new ClusterCounters(settings.readerCount());
-    network = new SimulatedNetwork(this, random.split());
+    retryCounters = new ClusterCounters(settings.readerCount());
+ network = new SimulatedNetwork(this, random.split());
     store = new SimulatedStore(this, random.split());
     for (int zone = 0; zone < settings.zoneCount(); zone++) {
       clients.add(new SimulatedClient(this, zone, random.nextLong()));

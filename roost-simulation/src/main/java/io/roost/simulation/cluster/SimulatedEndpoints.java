@@ -67,6 +67,11 @@ final class SimulatedEndpoints implements EndpointPool {
     return ((SimulatedEndpoint) endpoint).connect();
   }
 
+  /** Returns whether the process at {@code endpoint} answers, even if it refuses new checks. */
+  static boolean sendPing(Endpoint endpoint) {
+    return ((SimulatedEndpoint) endpoint).findResponder() != null;
+  }
+
   private final class SimulatedEndpoint implements Endpoint {
     private final Registration target;
     private final FailureDetector detector;
@@ -76,23 +81,27 @@ final class SimulatedEndpoints implements EndpointPool {
       detector = new FailureDetector(fleetLatency, cluster.clock.getNanos());
     }
 
-    @Nullable SimulatedReader connect() {
-      SimulatedReader reader = cluster.network.findResponder(machineIndex, target);
+    @Nullable SimulatedReader findResponder() { SimulatedReader reader = cluster.network.findResponder(machineIndex, target);
       if (detector.setResponsive(reader != null) && reader == null) {
-        process.schedule(PING_INTERVAL_NANOS, this::sendPing);
+        process.schedule(PING_INTERVAL_NANOS, this::repeatPing);
       }
-      if (reader != null && !reader.answersQueries()) {
+      return reader;
+}
+
+@Nullable SimulatedReader connect() {
+SimulatedReader reader = findResponder();
+if (reader != null && !reader.answersQueries()) {
         detector.recordStoreFailure(cluster.clock.getNanos());
         return null;
       }
       return reader;
     }
 
-    private void sendPing() {
+    private void repeatPing() {
       if (cluster.network.findResponder(machineIndex, target) != null) {
         detector.setResponsive(true);
       } else if (equals(endpoints.get(target)) && !detector.isResponsive()) {
-        process.schedule(PING_INTERVAL_NANOS, this::sendPing);
+        process.schedule(PING_INTERVAL_NANOS, this::repeatPing);
       }
     }
 
@@ -111,11 +120,15 @@ final class SimulatedEndpoints implements EndpointPool {
       return 0;
     }
 
-    /** The router's only request is the one for the assignment. */
+    /** A request is a check's retry, or the router's for the assignment. */
     @Override
     @SuppressWarnings("unchecked")
     public <R> Cancellable startCall(
         Request<R> request, RequestContext context, CallListener<R> listener) {
+      if (request instanceof SimulatedCheck check) {
+        check.startRetry(this, context.deadline(), (CallListener<Boolean>) listener);
+        return () -> {};
+      }
       var _ =
           cluster
               .network

@@ -1,5 +1,6 @@
 package io.roost.simulation.cluster;
 
+import io.roost.reader.fleet.planner.Planner;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.roost.cache.CacheStatistics;
@@ -39,7 +40,9 @@ public final class SimulatedReader implements Catalog {
   private static final long MAX_CLOCK_SKEW_MILLIS = 500;
 
   /** As in a process with a memory limit of 4 GiB. */
-  private static final long RATE_HEAP_BYTES = 26 << 20;
+  private static final int RATE_HEAP_BYTES = 26 << 20;
+
+public static final int MAX_RATED_SEGMENT_COUNT = RATE_HEAP_BYTES / Planner.RATED_SEGMENT_BYTES;
 
   public final int machineIndex;
   final SimulatedProcess process;

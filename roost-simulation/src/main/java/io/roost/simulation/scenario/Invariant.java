@@ -30,6 +30,12 @@ public enum Invariant {
       Status.REQUIRED,
       Invariant::isFleetRestart,
       Measurements::routingSeconds),
+  RESTART_FAILURES(
+      "seconds from a restart of all until the start of the last check that fails",
+      10,
+      Status.REQUIRED,
+      Invariant::isFleetRestart,
+      Measurements::failureSeconds),
   RESTART_MOVEMENT(
       "percent of the range replicas that a restart of all moves",
       10,
@@ -80,7 +86,13 @@ public enum Invariant {
       scenario -> scenario.hasOnlyFault(Fault::isGraceful),
       run -> run.disturbed().failedCount),
   HANDOVER_MISSES(
-      "points by which misses rise while readers drain and return, beyond the lost capacity's",
+      "points by which misses rise while readers drain and return",
+      0.3,
+      Status.EXPECTED_FAILURE,
+      scenario -> scenario.hasOnlyFault(Fault::isGraceful),
+      run -> getMissRise(run, run.disturbed())),
+  HANDOVER_EXCESS(
+      "points of that rise beyond an estimate of what the lost capacity explains",
       0.3,
       Status.EXPECTED_FAILURE,
       scenario -> scenario.hasOnlyFault(Fault::isGraceful),
@@ -107,9 +119,8 @@ public enum Invariant {
       "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
       1.5,
       Status.REQUIRED,
-      // Below this ratio, 10 s have too few misses to judge one run. Fleets with modelled caches
-      // violate it, which STEADY_MISSES reports.
-      scenario -> scenario.lowestMissRatio() >= 0.002 && !scenario.cluster().hasModelledCaches(),
+      // Below this ratio, 10 s have too few misses to judge one run.
+      scenario -> scenario.lowestMissRatio() >= 0.002 && !scenario.hasUnlearnableRates(),
       run -> getMissFactor(run, 0.05, 0.95)),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",

@@ -15,6 +15,7 @@ import java.util.Map;
  * @param recovered the period from 30 s into the recovery
  * @param routingSeconds into the recovery, from when all readers and clients route to all readers
  * @param readySeconds into the recovery, from when all readers are ready
+ * @param failureSeconds into the recovery, from when no new check fails
  * @param fleetOfOneSeconds for how long after the steady period a reader listed only itself
  * @param maxDrainSeconds the longest time from a SIGTERM to its exit
  * @param savedMemberShare the least share of the fleet in the saved placement while none ran
@@ -31,6 +32,7 @@ public record Measurements(
     ClusterCounters recovered,
     double routingSeconds,
     double readySeconds,
+ double failureSeconds,
     double fleetOfOneSeconds,
     double maxDrainSeconds,
     double savedMemberShare,
@@ -64,14 +66,14 @@ public record Measurements(
   @Override
   public String toString() {
     return """
-    Misses: %.2f%% steady (%.2f%% is the lowest possible), %.2f%% disturbed, %.2f%% recovered
+    Misses: %.2f%% steady (%.2f%% is the lowest possible, %.2f%% are first checks), %.2f%% disturbed, %.2f%% recovered
     Failed checks: %.0f steady, %.0f disturbed, %.0f recovered
     Busiest reader over the mean: %.2f steady, %.2f recovered
     Routing after %.1f s, ready after %.1f s, longest drain %.1f s, range replicas moved %.0f%%\
     """
         .formatted(
             getMissPercent(steady),
-            100 * scenario.lowestMissRatio(),
+            100 * scenario.lowestMissRatio(), 100 * scenario.workload().computeFirstCheckShare(scenario.warmUpSeconds()),
             getMissPercent(disturbed),
             getMissPercent(recovered),
             steady.failedCount,

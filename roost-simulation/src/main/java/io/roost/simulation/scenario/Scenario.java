@@ -1,5 +1,6 @@
 package io.roost.simulation.scenario;
 
+import io.roost.simulation.cluster.SimulatedReader;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -101,6 +102,15 @@ public record Scenario(
 
   static double sampleLogUniform(RandomGenerator random, double min, double max) {
     return min * Math.pow(max / min, random.nextDouble());
+  }
+
+  /**
+   * Returns whether the first checks of segments alone exceed the misses of an ideal cache, in a
+   * catalog too large for the planner to rate the segments that have had no check.
+   */
+  boolean hasUnlearnableRates() {
+    return workload.objects().size() > SimulatedReader.MAX_RATED_SEGMENT_COUNT
+        && workload.computeFirstCheckShare(warmUpSeconds) > lowestMissRatio;
   }
 
   /** Returns whether there is exactly one fault, and it meets {@code condition}. */

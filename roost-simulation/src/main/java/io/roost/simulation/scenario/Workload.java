@@ -96,6 +96,15 @@ public record Workload(
     return cache;
   }
 
+  /** Returns the share of the checks after {@code seconds} that are their segment's first. */
+  double computeFirstCheckShare(double seconds) {
+    double[] sums = sumZipfShares();
+    return IntStream.range(1, sums.length)
+        .mapToDouble(rank -> (1 - globalShare) * (sums[rank] - sums[rank - 1]))
+        .map(share -> share * Math.exp(-share * checksPerSecond * seconds))
+        .sum();
+  }
+
   /** Returns a task that sends one random check to {@code cluster}. */
   Runnable createCheckSender(SimulatedCluster cluster, RandomGenerator random) {
     double[] sums = sumZipfShares();

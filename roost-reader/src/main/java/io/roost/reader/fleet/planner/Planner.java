@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's state: the members, the rates and the current assignment. Not thread-safe. */
 public final class Planner {
+ public static final int RATED_SEGMENT_BYTES = RateEstimator.SEGMENT_BYTES;
+
+
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
 
