@@ -129,7 +129,8 @@ class Router:
         if (assignment := self.assignment) is None:
             return ()
         counts = Counter(
-            assignment.locate_segment(name, self._layouts.get(name, 0)) for name in names
+            assignment.locate_segment(name, self._layouts.get(name, _ASSUMED_LAYOUT))
+            for name in names
         )
         member_count = len(assignment.topology.members)
         return tuple(item for item in counts.items() if item[0].replica_count < member_count)

@@ -27,7 +27,7 @@ final class SegmentTracker {
   /** The newest version seen of one segment, and that version's layout. */
   static final class SegmentState {
     volatile TaggedVersion version = NO_VERSION;
-    volatile int layout = PartitionScheme.SINGLE_PARTITION;
+    volatile int layout = PartitionScheme.ASSUMED_LAYOUT;
   }
 
   final boolean sendsLastSeenVersions;

@@ -119,7 +119,7 @@ final class TrackedExpression {
       TaggedVersion version = state == null ? SegmentTracker.NO_VERSION : state.version;
       seen[i] = version.number();
       seen[segmentCount + i] = version.tag();
-      layouts[i] = state == null ? PartitionScheme.SINGLE_PARTITION : state.layout;
+      layouts[i] = state == null ? PartitionScheme.ASSUMED_LAYOUT : state.layout;
     }
     long[] sent = tracker.sendsLastSeenVersions ? omitVersionsAbovePins(seen) : new long[0];
     return new Snapshot(seen, layouts, Query.withTaggedMinimumVersions(text, sent).withEncoding());

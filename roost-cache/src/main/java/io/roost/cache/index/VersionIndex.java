@@ -154,7 +154,16 @@ public final class VersionIndex {
       cached.copyCount = (float) roles.getTarget().estimateCopyCount(object.length(), keySpan);
       cached.isByRange = roles.getTarget().getRule().isByRange();
     }
-    return assignRoles(cached.table, roles) || cached.copyCount != previousCount;
+    boolean hasChanged = assignRoles(cached.table, roles) || cached.copyCount != previousCount;
+    for (int entry = 0; entry < cached.table.getEntryCount(); entry++) {
+      CachedPage page = cached.table.getPage(entry);
+      if (page != null && page.hitCount > 0 && cached.table.getRole(entry) != Role.REPLICA) {
+        // Its checks have moved, and its count would keep it above the pages that replace it.
+        page.hitCount = 0;
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
   }
 
   /** Charges the version's current size to the metadata budget. */
@@ -210,11 +219,6 @@ public final class VersionIndex {
         lastKeyWithRole = roles.getLastKey(table.getFirstKey(entry));
       }
       hasChanged |= table.getRole(entry) != role;
-      CachedPage page = table.getPage(entry);
-      if (page != null && table.getRole(entry) == Role.REPLICA && role != Role.REPLICA) {
-        // Its checks have moved, and its count would keep it above the pages that replace it.
-        page.hitCount = 0;
-      }
       table.setRole(entry, role);
     }
     return hasChanged;

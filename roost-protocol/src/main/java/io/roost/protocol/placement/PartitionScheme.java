@@ -11,8 +11,11 @@ import java.util.Objects;
  * the last one. A range is one slot, or if it is hot, 2^splitShift slots of equal width.
  */
 public final class PartitionScheme {
-  /** The layout of a small segment, which a client assumes until a reply names another. */
+  /** The layout of a small segment that spans many ids. */
   public static final int SINGLE_PARTITION = 0;
+
+  /** What a client assumes until a reply names a layout: a small segment, local if any is. */
+  public static final int ASSUMED_LAYOUT = ~0;
 
   public static final int MAX_RANGE_COUNT = 512;
 
