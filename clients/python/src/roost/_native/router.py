@@ -17,6 +17,7 @@ from .settings import NativeSettings
 
 # As in the readers, so that all callers agree on the member that replaces the replicas.
 _FALLBACK_COUNT = 3
+_ASSUMED_LAYOUT = -1  # A small segment, which is placed by range if any local one is.
 _MAX_ENTRY_COUNT = 500_000
 _NUMBERS_PER_ENTRY = 40  # The ratio of their sizes.
 

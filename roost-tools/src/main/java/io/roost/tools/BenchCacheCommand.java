@@ -54,6 +54,12 @@ final class BenchCacheCommand implements Runnable {
   private boolean restartsFleet;
 
   @Option(
+      names = "--store-reads",
+      paramLabel = "N",
+      description = "GET/s of the store. Default: 20000 at full scale, otherwise 5500.")
+  private @Nullable Integer storeReadRate;
+
+  @Option(
       names = "--copy-share",
       paramLabel = "PERCENT",
       description = "Share of the cache that copies may take. Default: ${DEFAULT-VALUE}.")
@@ -86,6 +92,8 @@ final class BenchCacheCommand implements Runnable {
     Arguments.checkRange("--kill", killedReaderCount, 0, readers - 1L);
     Arguments.checkRange("--sampled-readers", sampledReaderCount, 1, 10_000);
     Arguments.checkRange("--copy-share", copyPercent, 0, 90);
+    int readRate = requireNonNullElse(storeReadRate, scale == Scale.FULL ? 20_000 : 5_500);
+    Arguments.checkRange("--store-reads", readRate, 1, Integer.MAX_VALUE);
     long cacheBytes = Sizes.parseSize("--cache", cacheSize);
     var settings =
         new SimulationSettings(
@@ -94,7 +102,7 @@ final class BenchCacheCommand implements Runnable {
             sampledReaderCount,
             CacheSettings.of(cacheBytes, MemoryPlan.getCacheMetadataBytes(cacheBytes)),
             copyPercent / 100.0,
-            scale == Scale.FULL ? 20_000 : 5_500,
+            readRate,
             workload.warmUpSeconds(),
             workload.measuredSeconds(),
             killedReaderCount,

@@ -1,6 +1,5 @@
 package io.roost.bench.simulator;
 
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roost.bench.driver.Scenario;
@@ -17,13 +16,14 @@ import io.roost.simulation.cluster.SimulatedCatalog;
 import io.roost.simulation.cluster.SimulatedCluster;
 import io.roost.simulation.cluster.SimulatedReader;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Feeds a benchmark's traffic to a {@link SimulatedCluster}. */
 final class ClusterReplay extends Replay {
   /** The readers form a fleet in this time, before the first check. */
-  private static final long START_NANOS = SECONDS.toNanos(20);
+  static final long START_NANOS = SECONDS.toNanos(20);
 
   private final SimulatedCluster cluster;
 
@@ -104,8 +104,8 @@ final class ClusterReplay extends Replay {
     cluster.takeCounters();
     int aliveCount = settings.readerCount() - settings.killedReaderCount();
     cluster.listReaders().stream()
-.sorted(Comparator.comparingInt(reader -> reader.machineIndex % settings.zoneCount()))
- .skip(settings.restartsFleet() ? 0 : aliveCount)
+        .sorted(Comparator.comparingInt(reader -> reader.machineIndex % settings.zoneCount()))
+        .skip(settings.restartsFleet() ? 0 : aliveCount)
         .forEach(SimulatedReader::kill);
     IntStream.range(0, settings.restartsFleet() ? aliveCount : 0).forEach(cluster::startReader);
   }

@@ -59,12 +59,18 @@ public final class ReplayStatistics {
   }
 
   String formatRouting() {
-    return "Checks with one round trip %.1f%%, inside their zone %.1f%%, on data with one copy %.1f%%, failed %.3f%%, busiest reader over the mean %.2f%n"
+    return "Checks with one round trip %.1f%%, inside their zone %.1f%%, on data with one copy %.1f%%, failed %.3f%% (until second %.1f), busiest reader over the mean %.2f%n"
         .formatted(
             100 - 100 * getForwardedRatio(),
             100 * counters.dividePerCheck(counters.inZoneCount),
             100 * counters.dividePerCheck(counters.singleCopyCount),
             100 * counters.dividePerCheck(counters.failedCount),
+            Math.max(
+                    0,
+                    counters.lastFailureNanos
+                        - ClusterReplay.START_NANOS
+                        - settings.getWarmUpNanos())
+                / 1e9,
             counters.getImbalance());
   }
 

@@ -1,7 +1,7 @@
 package io.roost.client.rpc;
 
-import java.util.random.RandomGenerator;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** The delay before a retry or a probe. */
 public final class Backoff {

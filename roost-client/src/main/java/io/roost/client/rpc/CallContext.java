@@ -1,17 +1,17 @@
 package io.roost.client.rpc;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.random.RandomGenerator;
 import io.roost.client.AttemptListener;
 import io.roost.protocol.RequestClass;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
 
 /** What the {@link HedgedCall}s of one process share. Thread-safe. */
 public final class CallContext {
@@ -19,7 +19,7 @@ public final class CallContext {
 
   public final AttemptListener attemptListener;
   final long maxOutageNanos;
- final RandomGenerator random;
+  final RandomGenerator random;
   final LongAdder failureCount = new LongAdder();
 
   /** Runs a task after a delay in nanoseconds. */
@@ -37,7 +37,12 @@ public final class CallContext {
    * @param maxOutageNanos the total backoff of one call for unavailable readers or store
    */
   public CallContext(AttemptListener attemptListener, long maxOutageNanos) {
-    this(attemptListener, maxOutageNanos, System::nanoTime, CallContext::scheduleTask, () -> ThreadLocalRandom.current().nextLong());
+    this(
+        attemptListener,
+        maxOutageNanos,
+        System::nanoTime,
+        CallContext::scheduleTask,
+        () -> ThreadLocalRandom.current().nextLong());
   }
 
   /** Rounds the due time up, so that the retries of an overload share the timer's wake-ups. */
@@ -49,8 +54,13 @@ public final class CallContext {
   }
 
   /** Creates a context whose calls a simulation can replay. */
-  public CallContext( AttemptListener attemptListener, long maxOutageNanos, LongSupplier nanoClock, ObjLongConsumer<Runnable> timer, RandomGenerator random) {
-  this.random = random;
+  public CallContext(
+      AttemptListener attemptListener,
+      long maxOutageNanos,
+      LongSupplier nanoClock,
+      ObjLongConsumer<Runnable> timer,
+      RandomGenerator random) {
+    this.random = random;
     this.attemptListener = attemptListener;
     this.maxOutageNanos = maxOutageNanos;
     this.nanoClock = nanoClock;

@@ -376,7 +376,8 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
         return;
       }
       long maxWaitNanos = deadline.getRemainingNanos(nowNanos);
-      delayNanos = Backoff.computeDelayNanos(hintNanos, isOverload ? refusalCount++ : 0, context.random);
+      delayNanos =
+          Backoff.computeDelayNanos(hintNanos, isOverload ? refusalCount++ : 0, context.random);
       if (!isOverload) {
         maxWaitNanos = Math.min(maxWaitNanos, context.maxOutageNanos - outageNanos);
       }

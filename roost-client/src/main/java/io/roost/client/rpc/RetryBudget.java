@@ -1,12 +1,12 @@
 package io.roost.client.rpc;
 
-import java.util.random.RandomGenerator;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,7 @@ final class RetryBudget {
   private final LongSupplier nanoClock;
   private final ObjLongConsumer<Runnable> timer;
   private final RandomGenerator random;
- private final LongAdder replyCount = new LongAdder();
+  private final LongAdder replyCount = new LongAdder();
   private volatile boolean hasWaiters;
 
   // Guarded by this. The balances are in replies.
@@ -87,7 +87,7 @@ final class RetryBudget {
               .thenComparingLong(waiter -> -waiter.sequence));
 
   RetryBudget(LongSupplier nanoClock, ObjLongConsumer<Runnable> timer, RandomGenerator random) {
- this.random = random;
+    this.random = random;
     this.nanoClock = nanoClock;
     this.timer = timer;
   }
@@ -199,7 +199,8 @@ final class RetryBudget {
   /** Backoff is bounded by the probe's own wait, so that later calls get a probe in their time. */
   private long computeProbeIntervalNanos(Schedule probe) {
     long backoffNanos =
-        Backoff.computeDelayNanos(probe.hintNanos, probe.isOverload ? unansweredProbeCount : 0, random);
+        Backoff.computeDelayNanos(
+            probe.hintNanos, probe.isOverload ? unansweredProbeCount : 0, random);
     long remainingNanos = probe.expiryNanos - nanoClock.getAsLong();
     return Math.max(probe.hintNanos, Math.min(backoffNanos, remainingNanos / 2));
   }

@@ -53,7 +53,9 @@ class HedgedCallTest {
           () -> nowNanos,
           (task, delayNanos) -> {
             lastDelayNanos = delayNanos;
-            timerTasks.add(new TimerTask(nowNanos + delayNanos, task)); }, new Random());
+            timerTasks.add(new TimerTask(nowNanos + delayNanos, task));
+          },
+          new Random());
   private final RetryBudget budget = context.getBudget(RequestClass.CHECK);
 
   @Test

@@ -1,15 +1,16 @@
 package io.roost.client.rpc;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class RetryBudgetTest {
-  private final RetryBudget budget = new RetryBudget(() -> 0, (task, delayNanos) -> {}, new Random());
+  private final RetryBudget budget =
+      new RetryBudget(() -> 0, (task, delayNanos) -> {}, new Random());
   private final List<String> startedNames = new ArrayList<>();
 
   @Test

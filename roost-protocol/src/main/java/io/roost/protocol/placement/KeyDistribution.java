@@ -40,7 +40,8 @@ public final class KeyDistribution {
       firstKeys[i] = input.readUnsignedShortLE();
       shares[i] = input.readFloatLE();
     }
-    return new KeyDistribution(firstKeys, shares);
+    var distribution = new KeyDistribution(firstKeys, shares);
+    return Arrays.equals(shares, UNIFORM.shares) ? UNIFORM : distribution;
   }
 
   public void writeTo(ByteBuf output) {

@@ -229,7 +229,8 @@ final class PlannerStateMachine extends StateMachine {
     List<SegmentRate> rates =
         planner.startSave(environment.catalog().streamVersions().map(SegmentVersion::segment));
     return store
-        .saveAssignment(SavedAssignment.of(assignment, rates, planner.getKeyWeights()))
+        .saveAssignment(
+            SavedAssignment.of(assignment, rates, planner.getKeyWeights(), planner.getRangeLoad()))
         .thenRunAsync(
             () -> {
               savedAssignment = assignment;
@@ -255,7 +256,7 @@ final class PlannerStateMachine extends StateMachine {
             environment.catalog()::findLatestVersion,
             settings.copyShare(),
             settings.rateHeapBytes());
-    saved.map(SavedAssignment::keyWeights).ifPresent(created::restoreKeyWeights);
+    saved.ifPresent(found -> created.restoreDistributions(found.keyWeights(), found.rangeLoad()));
     saved.stream()
         .flatMap(restored -> restored.rateSlices().stream())
         .forEach(slice -> slice.forEach(created::restoreRate));

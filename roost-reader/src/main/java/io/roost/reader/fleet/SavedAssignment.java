@@ -1,10 +1,12 @@
 package io.roost.reader.fleet;
 
+import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.AssignmentCodec;
 import io.roost.protocol.placement.KeyDistribution;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -27,9 +29,13 @@ import org.slf4j.LoggerFactory;
  * as missing. The format is gzip around a format version and length-prefixed blocks.
  *
  * @param rateSlices the highest rates first. A slice is decoded whenever it is accessed.
+ * @param rangeLoad what the slots are balanced by, so that a later planner does not undo that
  */
 public record SavedAssignment(
-    Assignment assignment, List<List<SegmentRate>> rateSlices, KeyDistribution keyWeights) {
+    Assignment assignment,
+    List<List<SegmentRate>> rateSlices,
+    KeyDistribution keyWeights,
+    RangeLoad rangeLoad) {
   public static final String KEY = "members/assignment";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SavedAssignment.class);
@@ -37,11 +43,15 @@ public record SavedAssignment(
   private static final int RATES_PER_SLICE = 1000;
 
   public static SavedAssignment of(
-      Assignment assignment, List<SegmentRate> rates, KeyDistribution keyWeights) {
+      Assignment assignment,
+      List<SegmentRate> rates,
+      KeyDistribution keyWeights,
+      RangeLoad rangeLoad) {
     return new SavedAssignment(
         assignment,
         rates.stream().gather(Gatherers.windowFixed(RATES_PER_SLICE)).toList(),
-        keyWeights);
+        keyWeights,
+        rangeLoad);
   }
 
   public byte[] encode() {
@@ -55,7 +65,9 @@ public record SavedAssignment(
         writeBlock(output, Fields.encode(block -> PlanMessage.writeRates(block, slice)));
       }
       writeBlock(output, new byte[0]);
-      output.write(Fields.encode(keyWeights::writeTo));
+      for (KeyDistribution keys : List.of(keyWeights, rangeLoad.probes(), rangeLoad.bytes())) {
+        output.write(Fields.encode(keys::writeTo));
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -70,21 +82,29 @@ public record SavedAssignment(
       for (byte[] block = readBlock(input); block.length > 0; block = readBlock(input)) {
         rateBlocks.add(block);
       }
-      // Release 0cd6bf2 saves no weights. Reading to the end also verifies the checksum.
-      byte[] weights = input.readAllBytes();
+      // Reading to the end also verifies the checksum.
+      byte[] distributions = input.readAllBytes();
+      Assignment assignment =
+          Fields.decode(
+              assignmentBlock, block -> AssignmentCodec.readAssignment(block, Assignment.EMPTY));
       return Optional.of(
-          new SavedAssignment(
-              Fields.decode(
-                  assignmentBlock,
-                  block -> AssignmentCodec.readAssignment(block, Assignment.EMPTY)),
-              new EncodedSlices(rateBlocks),
-              weights.length == 0
-                  ? KeyDistribution.UNIFORM
-                  : Fields.decode(weights, KeyDistribution::readFrom)));
+          Fields.decode(
+              distributions,
+              block ->
+                  new SavedAssignment(
+                      assignment,
+                      new EncodedSlices(rateBlocks),
+                      readKeys(block),
+                      new RangeLoad(readKeys(block), readKeys(block)))));
     } catch (IOException | RoostException | IllegalArgumentException failure) {
       LOGGER.warn("Ignoring {}: {}", KEY, failure.toString());
       return Optional.empty();
     }
+  }
+
+  /** Earlier releases save fewer distributions. */
+  private static KeyDistribution readKeys(ByteBuf input) {
+    return input.isReadable() ? KeyDistribution.readFrom(input) : KeyDistribution.UNIFORM;
   }
 
   private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.KeyDistribution;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
@@ -60,7 +61,9 @@ final class FleetStoreTest {
   @Test
   void ignoresASavedAssignmentWithAnyDamagedByte() {
     var rates = List.of(new SegmentRate("a", 1, 1, 1));
-    byte[] bytes = SavedAssignment.of(Assignment.EMPTY, rates, KeyDistribution.UNIFORM).encode();
+    byte[] bytes =
+        SavedAssignment.of(Assignment.EMPTY, rates, KeyDistribution.UNIFORM, RangeLoad.UNIFORM)
+            .encode();
     for (int i = 0; i < bytes.length; i++) {
       byte[] damaged = bytes.clone();
       damaged[i] ^= 0x55;
@@ -69,6 +72,21 @@ final class FleetStoreTest {
           .ifPresent(saved -> assertThat(saved.rateSlices()).containsExactly(rates));
       assertThat(SavedAssignment.decode(Arrays.copyOf(bytes, i))).isEmpty();
     }
+  }
+
+  @Test
+  void savesWhatTheSlotsAreBalancedBy() {
+    var bytes = new KeyDistribution(new int[] {0, 100}, new float[] {0.75f, 0.25f});
+    var saved =
+        SavedAssignment.of(
+            Assignment.EMPTY,
+            List.of(),
+            KeyDistribution.UNIFORM,
+            new RangeLoad(KeyDistribution.UNIFORM, bytes));
+
+    RangeLoad restored = SavedAssignment.decode(saved.encode()).orElseThrow().rangeLoad();
+    assertThat(restored.probes()).isSameAs(KeyDistribution.UNIFORM);
+    assertThat(restored.bytes().getShare(0, 99)).isEqualTo(0.75);
   }
 
   private void renewAndListAfter(Duration elapsed) {

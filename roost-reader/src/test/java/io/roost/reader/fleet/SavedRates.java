@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.KeyDistribution;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
@@ -20,7 +21,8 @@ public final class SavedRates {
         SavedAssignment.of(
             Assignment.EMPTY,
             List.of(new SegmentRate(segment, 1000, 1000, 100)),
-            KeyDistribution.UNIFORM);
+            KeyDistribution.UNIFORM,
+            RangeLoad.UNIFORM);
     store.put(SavedAssignment.KEY, saved.encode(), WriteCondition.NONE);
   }
 

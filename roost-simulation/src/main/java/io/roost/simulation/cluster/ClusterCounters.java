@@ -11,6 +11,9 @@ public final class ClusterCounters {
   /** The checks that no reader accepted, or whose read was refused. */
   public double failedCount;
 
+  /** When the latest of those started, on the virtual clock. It is not summed. */
+  public long lastFailureNanos;
+
   /** The operands of checks that had to be loaded. */
   public double missCount;
 
@@ -59,6 +62,11 @@ public final class ClusterCounters {
           sum.replicaMissCounts, i -> sum.replicaMissCounts[i] + part.replicaMissCounts[i]);
     }
     return sum;
+  }
+
+  void recordFailure(double count, long startNanos) {
+    failedCount += count;
+    lastFailureNanos = Math.max(lastFailureNanos, startNanos);
   }
 
   public double dividePerCheck(double count) {

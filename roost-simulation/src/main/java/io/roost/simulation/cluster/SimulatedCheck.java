@@ -1,34 +1,28 @@
 package io.roost.simulation.cluster;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
 import io.roost.bitmap.PageDirectory;
 import io.roost.cache.SegmentCache;
+import io.roost.client.rpc.CallListener;
 import io.roost.client.rpc.Endpoint;
-import io.roost.client.rpc.ReplicaSelector.Scope;
-import io.roost.client.rpc.Router;
-import io.roost.protocol.HostPort;
+import io.roost.protocol.Deadline;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Member;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.SegmentPlacement;
+import io.roost.protocol.wire.FrameType;
+import io.roost.protocol.wire.Request;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
-import io.netty.buffer.ByteBuf;
-import io.roost.client.rpc.CallListener;
-import io.roost.protocol.Deadline;
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
-import io.roost.protocol.wire.FrameType;
-import io.roost.protocol.wire.Request;
 
 /** The path of one check's attempts through the readers. It is never encoded. */
 final class SimulatedCheck implements Request<Boolean> {

@@ -1,29 +1,25 @@
 package io.roost.simulation.cluster;
 
-import java.util.SplittableRandom;
-import io.roost.protocol.RequestContext;
-import io.roost.protocol.RequestClass;
-import io.roost.protocol.Deadline;
-import io.roost.client.rpc.HedgedCall;
-import io.roost.client.rpc.CallContext;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.roost.bitmap.PageDirectory;
-import io.roost.cache.SegmentCache;
+import io.roost.client.rpc.CallContext;
 import io.roost.client.rpc.Endpoint;
+import io.roost.client.rpc.HedgedCall;
 import io.roost.client.rpc.ReplicaSelector.Scope;
 import io.roost.client.rpc.Router;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.HostPort;
-import io.roost.protocol.Member;
+import io.roost.protocol.RequestClass;
+import io.roost.protocol.RequestContext;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -31,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One zone's client, with the real {@link Router}, and the path of its checks through the readers.
- * It knows every segment's layout. A check fails at once if no reader accepts it. One that waits for a load becomes a real {@link HedgedCall}, with its backoff, retry budget and deadline.
+ * It knows every segment's layout. A check fails at once if no reader accepts it. One that waits
+ * for a load becomes a real {@link HedgedCall}, with its backoff, retry budget and deadline.
  */
 final class SimulatedClient {
   private static final int MAX_SEED_COUNT = 24;
@@ -41,10 +38,10 @@ final class SimulatedClient {
   final Router router;
   private final SimulatedCluster cluster;
   private final String zone;
- private final CallContext context;
+  private final CallContext context;
 
-/** Only the real caches miss, so only their share of the replies pays for retries. */
- private double uncreditedReplyCount;
+  /** Only the real caches miss, so only their share of the replies pays for retries. */
+  private double uncreditedReplyCount;
 
   SimulatedClient(SimulatedCluster cluster, int zoneIndex, long randomSeed) {
     this.cluster = cluster;
@@ -77,7 +74,7 @@ final class SimulatedClient {
     Endpoint endpoint = findEndpoint(route);
     SimulatedReader reader = endpoint == null ? null : SimulatedEndpoints.connect(endpoint);
     if (endpoint == null || reader == null) {
-      counters.failedCount++;
+      counters.recordFailure(1, cluster.clock.getNanos());
       return false;
     }
     var check = new SimulatedCheck(cluster, operands, id, isDecisive);
@@ -105,8 +102,11 @@ final class SimulatedClient {
         };
     check.watchAttempt(endpoint, answer, deadline, call.adoptAttempt(endpoint, () -> {}));
     var _ =
-        call.whenComplete(
-            (_, failure) -> counters.failedCount += failure == null ? 0 : cluster.getMissWeight());
+        call.whenComplete((_, failure) -> {
+          if (failure != null) {
+            counters.recordFailure(cluster.getMissWeight(), deadline.nanos() - TIMEOUT_NANOS);
+          }
+        });
     return true;
   }
 
@@ -133,21 +133,21 @@ final class SimulatedClient {
     return missCount;
   }
 
-  private static Router.Route createRoute(SegmentVersion[] operands, int id) { return
-        new Router.Route(
-            placement -> {
-              var placements = new SegmentPlacement[operands.length];
-              Arrays.setAll(
-                  placements,
-                  i -> placement.locateSegment(operands[i].segment(), operands[i].chooseLayout()));
-              return placements;
-            },
-            id);
-}
+  private static Router.Route createRoute(SegmentVersion[] operands, int id) {
+    return new Router.Route(
+        placement -> {
+          var placements = new SegmentPlacement[operands.length];
+          Arrays.setAll(
+              placements,
+              i -> placement.locateSegment(operands[i].segment(), operands[i].chooseLayout()));
+          return placements;
+        },
+        id);
+  }
 
-/** Returns the first endpoint that accepts a check. */
-private @Nullable Endpoint findEndpoint(Router.Route route) {
- List<Endpoint> failed = new ArrayList<>();
+  /** Returns the first endpoint that accepts a check. */
+  private @Nullable Endpoint findEndpoint(Router.Route route) {
+    List<Endpoint> failed = new ArrayList<>();
     while (failed.size() < MAX_ATTEMPT_COUNT) {
       Endpoint endpoint = router.findEndpoint(route, Scope.ALL, failed, cluster.clock.getNanos());
       if (endpoint == null) {
@@ -155,11 +155,11 @@ private @Nullable Endpoint findEndpoint(Router.Route route) {
       }
       SimulatedReader reader = SimulatedEndpoints.connect(endpoint);
       if (reader != null) {
-        router.recordEpoch(endpoint, reader.getDriver().getAssignment().getAssignment().epoch()); return endpoint;
+        router.recordEpoch(endpoint, reader.getDriver().getAssignment().getAssignment().epoch());
+        return endpoint;
       }
       failed.add(endpoint);
     }
     return null;
   }
-
-  }
+}

@@ -34,9 +34,8 @@ public final class SimulatedCluster {
   final MemorySegment readBuffer = MemorySegment.ofArray(new byte[RangeFetcher.MAX_LENGTH]);
   ClusterCounters counters;
 
-/** Nothing reads these. */
- final ClusterCounters retryCounters;
-
+  /** Nothing reads these. */
+  final ClusterCounters retryCounters;
 
   private final SplittableRandom random;
   private final @Nullable SimulatedReader[] readers;
@@ -50,7 +49,7 @@ public final class SimulatedCluster {
     readers = new SimulatedReader[settings.readerCount()];
     counters = new ClusterCounters(settings.readerCount());
     retryCounters = new ClusterCounters(settings.readerCount());
- network = new SimulatedNetwork(this, random.split());
+    network = new SimulatedNetwork(this, random.split());
     store = new SimulatedStore(this, random.split());
     for (int zone = 0; zone < settings.zoneCount(); zone++) {
       clients.add(new SimulatedClient(this, zone, random.nextLong()));

@@ -81,16 +81,17 @@ final class SimulatedEndpoints implements EndpointPool {
       detector = new FailureDetector(fleetLatency, cluster.clock.getNanos());
     }
 
-    @Nullable SimulatedReader findResponder() { SimulatedReader reader = cluster.network.findResponder(machineIndex, target);
+    @Nullable SimulatedReader findResponder() {
+      SimulatedReader reader = cluster.network.findResponder(machineIndex, target);
       if (detector.setResponsive(reader != null) && reader == null) {
         process.schedule(PING_INTERVAL_NANOS, this::repeatPing);
       }
       return reader;
-}
+    }
 
-@Nullable SimulatedReader connect() {
-SimulatedReader reader = findResponder();
-if (reader != null && !reader.answersQueries()) {
+    @Nullable SimulatedReader connect() {
+      SimulatedReader reader = findResponder();
+      if (reader != null && !reader.answersQueries()) {
         detector.recordStoreFailure(cluster.clock.getNanos());
         return null;
       }

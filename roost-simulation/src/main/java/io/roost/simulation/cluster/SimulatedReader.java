@@ -1,6 +1,5 @@
 package io.roost.simulation.cluster;
 
-import io.roost.reader.fleet.planner.Planner;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.roost.cache.CacheStatistics;
@@ -17,6 +16,7 @@ import io.roost.reader.fleet.Catalog;
 import io.roost.reader.fleet.DataPlane;
 import io.roost.reader.fleet.FleetDriver;
 import io.roost.reader.fleet.FleetSettings;
+import io.roost.reader.fleet.planner.Planner;
 import io.roost.storage.SegmentVersion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public final class SimulatedReader implements Catalog {
   /** As in a process with a memory limit of 4 GiB. */
   private static final int RATE_HEAP_BYTES = 26 << 20;
 
-public static final int MAX_RATED_SEGMENT_COUNT = RATE_HEAP_BYTES / Planner.RATED_SEGMENT_BYTES;
+  public static final int MAX_RATED_SEGMENT_COUNT = RATE_HEAP_BYTES / Planner.RATED_SEGMENT_BYTES;
 
   public final int machineIndex;
   final SimulatedProcess process;

@@ -115,7 +115,10 @@ public final class SimulatedStore {
           SavedAssignment.decode(object.content())
               .map(saved ->
                   new SavedAssignment(
-                      saved.assignment(), List.copyOf(saved.rateSlices()), saved.keyWeights()));
+                      saved.assignment(),
+                      List.copyOf(saved.rateSlices()),
+                      saved.keyWeights(),
+                      saved.rangeLoad()));
     }
     return decodedAssignment;
   }

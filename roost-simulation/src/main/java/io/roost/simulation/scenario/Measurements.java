@@ -32,7 +32,7 @@ public record Measurements(
     ClusterCounters recovered,
     double routingSeconds,
     double readySeconds,
- double failureSeconds,
+    double failureSeconds,
     double fleetOfOneSeconds,
     double maxDrainSeconds,
     double savedMemberShare,
@@ -73,7 +73,8 @@ public record Measurements(
     """
         .formatted(
             getMissPercent(steady),
-            100 * scenario.lowestMissRatio(), 100 * scenario.workload().computeFirstCheckShare(scenario.warmUpSeconds()),
+            100 * scenario.lowestMissRatio(),
+            100 * scenario.workload().computeFirstCheckShare(scenario.warmUpSeconds()),
             getMissPercent(disturbed),
             getMissPercent(recovered),
             steady.failedCount,

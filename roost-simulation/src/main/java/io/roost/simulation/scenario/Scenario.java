@@ -1,6 +1,5 @@
 package io.roost.simulation.scenario;
 
-import io.roost.simulation.cluster.SimulatedReader;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -9,6 +8,7 @@ import io.roost.query.memory.MemoryPlan;
 import io.roost.reader.fleet.planner.AssignmentPlanner;
 import io.roost.simulation.cluster.ClusterSettings;
 import io.roost.simulation.cluster.IdealCache;
+import io.roost.simulation.cluster.SimulatedReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

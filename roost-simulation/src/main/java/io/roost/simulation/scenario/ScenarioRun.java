@@ -119,8 +119,12 @@ public final class ScenarioRun {
         sumSteps(endStep - MEASURED_SECONDS * STEPS_PER_SECOND, endStep),
         getSecondsUntil(lastUnroutedStep, recoveryStep),
         getSecondsUntil(lastUnreadyStep, recoveryStep),
-getSecondsUntil(
-            IntStream.range(0, steps.size()).filter(step -> steps.get(step).failedCount > 0).max().orElse(-1) + 1,
+        getSecondsUntil(
+            IntStream.range(0, steps.size())
+                    .filter(step -> steps.get(step).failedCount > 0)
+                    .max()
+                    .orElse(-1)
+                + 1,
             recoveryStep),
         (double) fleetOfOneStepCount / STEPS_PER_SECOND,
         injector.getMaxDrainSeconds(),

@@ -11,6 +11,7 @@ import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The planner's state: the members, the rates and the current assignment. Not thread-safe. */
 public final class Planner {
- public static final int RATED_SEGMENT_BYTES = RateEstimator.SEGMENT_BYTES;
-
+  public static final int RATED_SEGMENT_BYTES = RateEstimator.SEGMENT_BYTES;
 
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
@@ -131,8 +131,13 @@ public final class Planner {
     return caches.getKeyWeights();
   }
 
-  public void restoreKeyWeights(KeyDistribution weights) {
-    caches.restoreKeyWeights(weights);
+  public RangeLoad getRangeLoad() {
+    return ranges.getBalancedLoad();
+  }
+
+  public void restoreDistributions(KeyDistribution keyWeights, RangeLoad rangeLoad) {
+    caches.restoreKeyWeights(keyWeights);
+    ranges.restoreBalancedLoad(rangeLoad);
   }
 
   public void setCatalogProfile(CatalogProfile profile) {
@@ -270,7 +275,7 @@ public final class Planner {
     } else if (!target.hasMembers(members, scheme)) {
       // Slots of a new width have nothing in common with the serving ones.
       Topology base = target.getScheme().equals(serving.getScheme()) ? serving : target;
-      target = base.withMembers(members, scheme, ranges.getBalancedLoad(scheme));
+      target = base.withMembers(members, scheme, ranges.getBalancedLoad());
     }
     targetTicks = target.equals(assignment.target().topology()) ? targetTicks : 0;
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;

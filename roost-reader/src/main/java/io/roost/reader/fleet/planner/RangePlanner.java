@@ -49,7 +49,7 @@ final class RangePlanner {
   private int secondsSinceOldReport = 1;
 
   /** What the slots were last balanced by. It stays the same, so that noise moves no slot. */
-  private KeyDistribution balancedLoad = KeyDistribution.UNIFORM;
+  private RangeLoad balancedLoad = RangeLoad.UNIFORM;
 
   RangePlanner(Function<String, @Nullable SegmentVersion> findLatestVersion) {
     this.findLatestVersion = findLatestVersion;
@@ -67,10 +67,15 @@ final class RangePlanner {
     catalog = profile;
   }
 
-  RangeLoad getBalancedLoad(PartitionScheme scheme) {
-    return catalog == null || !scheme.hasLocalSegments()
-        ? RangeLoad.UNIFORM.withProbes(balancedLoad)
-        : new RangeLoad(balancedLoad, catalog.getLocalBytes(scheme));
+  RangeLoad getBalancedLoad() {
+    return balancedLoad;
+  }
+
+  /** A new planner is no reason to move slots, so it starts with a long period. */
+  void restoreBalancedLoad(RangeLoad load) {
+    balancedLoad = load;
+    periodSeconds =
+        load.probes().equals(KeyDistribution.UNIFORM) ? MIN_PERIOD_SECONDS : MAX_PERIOD_SECONDS / 4;
   }
 
   /** Returns the serving topology or a better one. Call it each second while nothing else moves. */
@@ -89,15 +94,16 @@ final class RangePlanner {
               : chooseLocalSpan(scheme, load);
       // Ranges that repeat along the ids are needlessly narrow. Splits correct too wide ones.
       if (!localized.equals(scheme) || load.countKeys() > 2 * scheme.getKeyCount()) {
+        if (!localized.hasLocalSegments()) {
+          return withScheme(
+              topology, scheme.withRanges(load.countKeys(), PartitionScheme.MAX_RANGE_COUNT));
+        }
+        int keyCount = Math.max(catalog.countKeys(), load.countKeys());
+        balancedLoad = new RangeLoad(balancedLoad.probes(), catalog.getLocalBytes(localized));
         return withScheme(
             topology,
-            localized.hasLocalSegments()
-                ? splitRanges(
-                    topology,
-                    localized.withRanges(
-                        Math.max(catalog.countKeys(), load.countKeys()), MAX_LOCAL_RANGE_COUNT),
-                    getBalancedLoad(localized))
-                : localized.withRanges(load.countKeys(), PartitionScheme.MAX_RANGE_COUNT));
+            splitRanges(
+                topology, localized.withRanges(keyCount, MAX_LOCAL_RANGE_COUNT), balancedLoad));
       }
     }
     if (topology.getId() != topologyId && topology.hasDepartedMembers()) {
@@ -109,7 +115,7 @@ final class RangePlanner {
         || ++elapsedSeconds % periodSeconds != 0) {
       return topology;
     }
-    KeyDistribution keys = probes.hasSamples() ? probes.endPeriod() : balancedLoad;
+    KeyDistribution keys = probes.hasSamples() ? probes.endPeriod() : balancedLoad.probes();
     if (elapsedSeconds <= 0) {
       return topology;
     }
@@ -120,7 +126,10 @@ final class RangePlanner {
             .mapToInt(SegmentRule::replicaCount)
             .findFirst()
             .orElse(1);
-    RangeLoad rangeLoad = getBalancedLoad(scheme).withProbes(keys);
+    RangeLoad rangeLoad =
+        catalog == null || !scheme.hasLocalSegments()
+            ? balancedLoad.withProbes(keys)
+            : new RangeLoad(keys, catalog.getLocalBytes(scheme));
     double imbalance = computeImbalance(topology, rangeLoad, replicaCount);
     if (imbalance < MIN_GAIN) {
       return topology;
@@ -129,7 +138,7 @@ final class RangePlanner {
     if (computeImbalance(candidate, rangeLoad, replicaCount) * MIN_GAIN > imbalance) {
       return topology;
     }
-    balancedLoad = keys;
+    balancedLoad = rangeLoad;
     elapsedSeconds = 0;
     periodSeconds = Math.min(MAX_PERIOD_SECONDS, 2 * periodSeconds);
     return candidate;
@@ -148,7 +157,7 @@ final class RangePlanner {
   }
 
   private Topology withScheme(Topology topology, PartitionScheme scheme) {
-    return topology.withMembers(topology.getMembers(), scheme, getBalancedLoad(scheme));
+    return topology.withMembers(topology.getMembers(), scheme, balancedLoad);
   }
 
   /**
