@@ -14,16 +14,25 @@ read -ra limit_options <<<"${limit_text##*$'\n'}"
 collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10
   # By default a quiet reader starts a cycle with a tenth of the heap free, which a fill allocates before
   # the cycle ends. See journal/reader-heap-at-peak.md.
-  -XX:ShenandoahMinFreeThreshold=30)
+  -XX:ShenandoahMinFreeThreshold=30
+  # By default the pacer stalls the event loops for 10 ms at a time even in cycles that end in time.
+  -XX:ShenandoahPacingCycleSlack=50 -XX:ShenandoahPacingIdleSlack=10
+  # With huge pages, uncommitting would need regions of 2 MiB.
+  -XX:-ShenandoahUncommit)
 if ! "$JAVA_HOME/bin/java" "${collector_options[@]}" -Xms16m -Xmx16m -version &>/dev/null; then
   # Some JDK builds omit it. journal/reader-memory.md compares the other collectors.
   collector_options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=10)
 fi
 
+if [[ $OSTYPE == linux* ]]; then
+  # Marking and probes miss the TLB on most objects. The memory plan counts the whole heap anyway.
+  collector_options+=(-XX:+UseTransparentHugePages)
+fi
+
 # shellcheck disable=SC2034
 reader_jvm_options=(
   "${limit_options[@]}"
-  "${collector_options[@]}" -XX:ConcGCThreads=1 -XX:ParallelGCThreads=1
+  "${collector_options[@]}" -XX:ConcGCThreads=2 -XX:ParallelGCThreads=2
   -XX:+UseCompactObjectHeaders -XX:+ExitOnOutOfMemoryError -XX:+DisableExplicitGC
   -XX:ReservedCodeCacheSize=40m -XX:CICompilerCount=2 -Xss512k -XX:MetaspaceSize=64m
   -XX:CompileCommand=quiet '-XX:CompileCommand=MemLimit,*.*,24m'
