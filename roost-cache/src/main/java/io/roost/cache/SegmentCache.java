@@ -247,12 +247,23 @@ public final class SegmentCache {
     }
   }
 
-  /** Offers a verified page that was read for a peer. It is kept if it outranks its victims. */
-  public void offerPeerPage(
-      SegmentVersion version, PageDirectory directory, int pageIndex, MemorySegment page) {
-    synchronized (controllerLock) {
-      controller.importer.offerPage(version, directory, pageIndex, page, /* isScanned= */ false);
-    }
+  /**
+   * Offers verified pages that were read for a peer, which are kept if they outrank their victims.
+   *
+   * @param bytes the pages from {@code startIndex} on, valid until the future completes
+   */
+  public CompletableFuture<Void> offerPeerPages(
+      SegmentVersion version, PageDirectory directory, int startIndex, MemorySegment bytes) {
+    return CompletableFuture.runAsync(
+        () -> {
+          for (int i = startIndex, offset = 0;
+              offset < bytes.byteSize();
+              offset += directory.getLength(i++)) {
+            controller.importer.offerPage(
+                version, directory, i, bytes.asSlice(offset), /* isScanned= */ false);
+          }
+        },
+        cacheThread);
   }
 
   /**

@@ -21,8 +21,9 @@ class PrefetchTest {
   private final List<Runnable> reads = new ArrayList<>();
 
   private void offerPage(int index) {
-    fixture.cache.offerPeerPage(
-        version, directory, index, fixture.getBytes(version).asSlice(directory.getOffset(index)));
+    var _ = fixture.cache.offerPeerPages(
+        version, directory, index, fixture.getBytes(version).asSlice(directory.getOffset(index), directory.getLength(index)));
+    fixture.runTasks();
   }
 
   private void completeReads() {

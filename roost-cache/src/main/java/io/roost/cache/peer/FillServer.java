@@ -155,7 +155,7 @@ public final class FillServer {
         .thenCombine(cache.confirmVersion(request.version()), (_, isConfirmed) -> isConfirmed)
         .thenCompose(isConfirmed ->
             isConfirmed
-                ? cache.offerBytes(request, read.getBytes(request), worker)
+                ? cache.offerBytes(request, read.getBytes(request))
                 : CompletableFuture.allOf());
   }
 

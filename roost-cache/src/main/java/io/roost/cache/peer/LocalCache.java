@@ -21,5 +21,5 @@ public interface LocalCache {
   CompletableFuture<Boolean> confirmVersion(SegmentVersion version);
 
   /** Offers bytes of a confirmed version, which stay valid until the future completes. */
-  CompletableFuture<Void> offerBytes(RangeRequest request, MemorySegment bytes, Executor worker);
+  CompletableFuture<Void> offerBytes(RangeRequest request, MemorySegment bytes);
 }

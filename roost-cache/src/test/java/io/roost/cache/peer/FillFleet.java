@@ -270,7 +270,7 @@ final class FillFleet {
 
     @Override
     public CompletableFuture<Void> offerBytes(
-        RangeRequest request, MemorySegment bytes, Executor worker) {
+        RangeRequest request, MemorySegment bytes) {
       switch (request) {
         case PageRequest pages -> pages.pages().forEach(page -> cachedKeys.set(page.firstKey()));
         case DirectoryRequest _ -> hasDirectory = true;

@@ -106,12 +106,14 @@ final class FillTransport implements PeerTransport, AutoCloseable {
     var requestContext =
         RequestContext.of(
             Deadline.after(TIMEOUT), isCheck ? RequestClass.CHECK : RequestClass.BACKGROUND);
+    // A loader that is still compiling has usually read the pages, and answers late.
+    long delayNanos = (isCheck || !isStartingTogether(peer) ? 1 : 2) * HEDGE_DELAY.toNanos();
     // The attempt stays in flight while the fallback waits.
     HedgedCall.Fallback<Integer> fallback =
         fill.request.mayLoad() && isStartingTogether(peer)
             ? _ ->
                 new CompletableFuture<Integer>()
-                    .completeOnTimeout(0, HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+                    .completeOnTimeout(0, delayNanos, TimeUnit.NANOSECONDS)
             : _ -> completedFuture(0);
     var call =
         new HedgedCall<Integer, Integer>(context, fill, requestContext, fallback) {
@@ -137,7 +139,7 @@ final class FillTransport implements PeerTransport, AutoCloseable {
     if (!fill.request.mayLoad() || range.expectedHits() >= Priority.BATCH.getDefaultHits()) {
       var _ =
           call.copy()
-              .orTimeout(HEDGE_DELAY.toNanos(), TimeUnit.NANOSECONDS)
+              .orTimeout(delayNanos, TimeUnit.NANOSECONDS)
               .handle((_, failure) -> failure != null && call.startHedge(Scope.ALL));
     }
     // A peer without the store has read nothing, so leaving it adds no load and needs no token.

@@ -76,29 +76,23 @@ final class ReaderCache implements LocalCache {
 
   @Override
   public CompletableFuture<Void> offerBytes(
-      RangeRequest request, MemorySegment bytes, Executor worker) {
+      RangeRequest request, MemorySegment bytes) {
     // A directory enters the cache through its own load, which shares the caller's store read.
     return getCache()
         .getDirectory(request.version())
-        .thenAcceptAsync(directory -> offerPages(request, directory, bytes), worker);
+        .thenCompose(directory -> offerPages(request, directory, bytes));
   }
 
   /** The bytes were verified against the sender's entries, so those must be the directory's. */
-  private void offerPages(RangeRequest request, PageDirectory directory, MemorySegment bytes) {
+  private CompletableFuture<Void> offerPages(RangeRequest request, PageDirectory directory, MemorySegment bytes) {
     if (request instanceof PageRequest(var version, List<PageEntry> pages, _, _)) {
       int start = directory.findCeilingPage(pages.getFirst().firstKey());
       int end = Math.min(directory.getPageCount(), start + pages.size());
       if (pages.equals(PageEntry.listEntries(directory, start, end))) {
-        for (int i = start; i < end; i++) {
-          getCache()
-              .offerPeerPage(
-                  version,
-                  directory,
-                  i,
-                  bytes.asSlice((long) directory.getOffset(i) - request.getOffset()));
-        }
+        return getCache().offerPeerPages(version, directory, start, bytes);
       }
     }
+    return CompletableFuture.allOf();
   }
 
   private boolean confirmWithPointer(SegmentVersion version) {
