@@ -21,8 +21,14 @@ class PrefetchTest {
   private final List<Runnable> reads = new ArrayList<>();
 
   private void offerPage(int index) {
-    var _ = fixture.cache.offerPeerPages(
-        version, directory, index, fixture.getBytes(version).asSlice(directory.getOffset(index), directory.getLength(index)));
+    var _ =
+        fixture.cache.offerPeerPages(
+            version,
+            directory,
+            index,
+            fixture
+                .getBytes(version)
+                .asSlice(directory.getOffset(index), directory.getLength(index)));
     fixture.runTasks();
   }
 

@@ -31,9 +31,13 @@ class TrafficPatternTest {
     SegmentVersion filler = fixture.copyObject("filler", 1, cold);
     PageDirectory directory = fixture.parseDirectory(filler);
     for (int i = 0; i < directory.getPageCount(); i++) {
-      var _ = fixture.cache.offerPeerPages(
-          filler, directory, i, fixture.getBytes(filler).asSlice(directory.getOffset(i), directory.getLength(i)));
-    fixture.runTasks();
+      var _ =
+          fixture.cache.offerPeerPages(
+              filler,
+              directory,
+              i,
+              fixture.getBytes(filler).asSlice(directory.getOffset(i), directory.getLength(i)));
+      fixture.runTasks();
     }
     IntStream.range(0, 300).forEach(_ -> runTick());
     assertThat(
@@ -116,7 +120,10 @@ class TrafficPatternTest {
     PageDirectory directory = fixture.parseDirectory(cold);
     for (int i = 0; i < directory.getPageCount(); i++) {
       fixture.cache.offerPage(
-          cold, directory, i, fixture.getBytes(cold).asSlice(directory.getOffset(i), directory.getLength(i)));
+          cold,
+          directory,
+          i,
+          fixture.getBytes(cold).asSlice(directory.getOffset(i), directory.getLength(i)));
       runTick();
       assertThat(fixture.cache.hasPage(cold, directory.getFirstKey(Math.max(0, i - 5)))).isTrue();
     }

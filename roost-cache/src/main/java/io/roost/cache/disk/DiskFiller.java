@@ -44,7 +44,7 @@ final class DiskFiller {
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
 
   /** The longest wait between two steps while there is a backlog. */
-  private static final Duration STEP_INTERVAL = Duration.ofMillis(25);
+  static final Duration STEP_INTERVAL = Duration.ofMillis(25);
 
   /** A crash loses what was written in this time. */
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
@@ -124,7 +124,7 @@ final class DiskFiller {
     this.source = source;
     this.environment = environment;
     this.nanoClock = nanoClock;
-    plan = new FillPlan(store, environment, rates, nanoClock);
+    plan = new FillPlan(store, environment, rates, settings.indexBytes(), nanoClock);
     writer = new BlockWriter(store);
     reader = new RangeReader(store);
     writeThrough = new WriteThrough(this, wakeUps::release);

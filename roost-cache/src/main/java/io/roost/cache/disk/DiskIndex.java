@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +60,22 @@ final class DiskIndex {
     return object == null ? List.of() : object.getRuns();
   }
 
+  boolean hasSegment(long segmentHash) {
+    return objects.hasSegment(segmentHash);
+  }
+
   List<DiskObject> listVersions(long segmentHash) {
     return objects.listVersions(segmentHash);
   }
 
   /** {@code action} may change or remove the object that it is given. */
   void forEachObject(Consumer<DiskObject> action) {
-    objects.forEachObject(action);
+    forEachObject(() -> Integer.MAX_VALUE, action);
+  }
+
+  /** As above, for the objects with a run of at most {@code maxRank}. */
+  void forEachObject(IntSupplier maxRank, Consumer<DiskObject> action) {
+    objects.forEachObject(maxRank, action);
   }
 
   /** Adds {@code run}, instead of whatever holds its positions. */

@@ -78,6 +78,20 @@ final class DiskObject {
     return fields.array();
   }
 
+  static int findLowestRank(long inlineRuns, int @Nullable [] runFields) {
+    if (runFields == null) {
+      int rank = getBits(inlineRuns, RANK_SHIFT, DIRECTORY_RANK_SHIFT);
+      return countInlineRuns(inlineRuns) == 1
+          ? rank
+          : Math.min(rank, getBits(inlineRuns, DIRECTORY_RANK_SHIFT, DIRECTORY_LENGTH_SHIFT));
+    }
+    int rank = Integer.MAX_VALUE;
+    for (int field = RUN_FIELD_COUNT - 1; field < runFields.length; field += RUN_FIELD_COUNT) {
+      rank = Math.min(rank, unpackRank(runFields[field]));
+    }
+    return rank;
+  }
+
   /**
    * Counts a probe's blocks, and returns true each time that the total has exceeded {@code
    * maxCount}. Any thread may call it, and a lost update only delays that.
@@ -125,21 +139,12 @@ final class DiskObject {
     return runs;
   }
 
-  boolean hasRunUpTo(int maxRank) {
-    for (int i = 0; i < getRunCount(); i++) {
-      if (getRun(i).rank() <= maxRank) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   @Nullable BlockRun findRun(long position) {
     int low = 0;
     int high = getRunCount() - 1;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getRun(middle).lastPosition() < position) {
+      if (getLastPosition(middle) < position) {
         low = middle + 1;
       } else {
         high = middle;
@@ -174,6 +179,14 @@ final class DiskObject {
 
   private int getRunCount() {
     return runFields == null ? countInlineRuns(inlineRuns) : runFields.length / RUN_FIELD_COUNT;
+  }
+
+  /** Allocates nothing for an array of runs, which a search may visit many of. */
+  private long getLastPosition(int index) {
+    int field = index * RUN_FIELD_COUNT;
+    return runFields == null
+        ? getRun(index).lastPosition()
+        : unpackPosition(runFields[field + 3], runFields[field + 5]);
   }
 
   private BlockRun getRun(int index) {
@@ -223,13 +236,21 @@ final class DiskObject {
 
   private static BlockRun createRun(
       long sourceHash, int firstOffset, int lastOffset, int firstBlock, int countAndRank) {
-    long origin = countAndRank < 0 ? BlockRun.DIRECTORY_POSITION : 0;
+
     return new BlockRun(
         sourceHash,
-        origin + Integer.toUnsignedLong(firstOffset),
-        origin + Integer.toUnsignedLong(lastOffset),
+        unpackPosition(firstOffset, countAndRank),
+        unpackPosition(lastOffset, countAndRank),
         firstBlock,
         (char) countAndRank,
-        (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE);
+        unpackRank(countAndRank));
+  }
+
+  private static long unpackPosition(int offset, int countAndRank) {
+    return (countAndRank < 0 ? BlockRun.DIRECTORY_POSITION : 0) + Integer.toUnsignedLong(offset);
+  }
+
+  private static int unpackRank(int countAndRank) {
+    return (countAndRank & Integer.MAX_VALUE) >>> Character.SIZE;
   }
 }

@@ -1,6 +1,7 @@
 package io.roost.cache.disk;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** Frees blocks and index entries by rank. Confined to the filler's thread. */
 final class DiskSpace {
@@ -48,15 +49,15 @@ final class DiskSpace {
 
   /** Evicts all runs below {@code maxRank}, and as many of that rank as the new blocks need. */
   private void evictRuns(int blockCount, int maxRank) {
-    index.forEachObject(object -> {
-      if (object.hasRunUpTo(hasSpace(blockCount, EVICTED_SHARE) ? maxRank - 1 : maxRank)) {
-        for (BlockRun run : object.getRuns()) {
-          if (run.rank() < maxRank
-              || (run.rank() == maxRank && !hasSpace(blockCount, EVICTED_SHARE))) {
-            index.replaceRuns(object.getId(), List.of(run), List.of());
+    IntSupplier evictedRank = () -> hasSpace(blockCount, EVICTED_SHARE) ? maxRank - 1 : maxRank;
+    index.forEachObject(
+        evictedRank,
+        object -> {
+          for (BlockRun run : object.getRuns()) {
+            if (run.rank() <= evictedRank.getAsInt()) {
+              index.replaceRuns(object.getId(), List.of(run), List.of());
+            }
           }
-        }
-      }
-    });
+        });
   }
 }

@@ -9,6 +9,7 @@ import io.roost.protocol.placement.Placement;
 import io.roost.storage.SegmentVersion;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what to load and what to remove. It follows new versions as they come, and a sweep over
- * the catalog repairs everything else. Confined to the filler's thread.
+ * the catalog repairs everything else. After a change of topology, a sweep ranks only the segments
+ * whose roles may have changed. Confined to the filler's thread.
  */
 final class FillPlan {
   /** Readers may serve a replaced version for 2 s. */
@@ -27,6 +29,12 @@ final class FillPlan {
 
   /** A reader that has left usually returns within this time, and gets its slots back. */
   static final Duration RESTART_DURATION = Duration.ofSeconds(60);
+
+  private enum SweepKind {
+    PERIODIC,
+    REQUESTED,
+    CHANGED_ROLES
+  }
 
   private record Retirement(ObjectId id, String segment, long deadlineNanos) {}
 
@@ -51,6 +59,17 @@ final class FillPlan {
   private @Nullable String sweptSegment;
 
   private Placement placement = Assignment.EMPTY.target();
+  private @Nullable RangeRoles roles;
+  private SweepKind sweepKind = SweepKind.REQUESTED;
+
+  /**
+   * The keys whose roles have changed since the last sweep began, or null if the topology has not.
+   */
+  private @Nullable BitSet changedKeys;
+
+  /** The {@link #changedKeys} of the sweep in progress. */
+  private BitSet sweptKeys = new BitSet();
+
   private boolean hasRanks;
 
   /** The target topology at the start of the last sweep. */
@@ -67,7 +86,12 @@ final class FillPlan {
 
   private boolean isCatalogAvailable = true;
 
-  FillPlan(BlockStore store, FillEnvironment environment, RateTable rates, LongSupplier nanoClock) {
+  FillPlan(
+      BlockStore store,
+      FillEnvironment environment,
+      RateTable rates,
+      long indexBytes,
+      LongSupplier nanoClock) {
     this.environment = environment;
     this.rates = rates;
     this.nanoClock = nanoClock;
@@ -75,12 +99,12 @@ final class FillPlan {
     index = store.index;
     space = new DiskSpace(store);
     standbyStartNanos = nanoClock.getAsLong();
-    schedule = new SweepSchedule(standbyStartNanos);
+    schedule = new SweepSchedule(standbyStartNanos, indexBytes);
   }
 
   /** Returns the number of candidates, and one more while a sweep is requested or running. */
   int countBacklog() {
-    boolean isSweepPending = sweptSegment != null || schedule.isRequested();
+    boolean isSweepPending = sweptSegment != null || changedKeys != null || schedule.isRequested();
     return queues.stream().mapToInt(FillQueue::getCandidateCount).sum()
         + (isSweepPending && isCatalogAvailable ? 1 : 0);
   }
@@ -142,7 +166,7 @@ final class FillPlan {
     if (!assignment.isMember()) {
       return false;
     }
-    followPlacement(assignment.getAssignment().target());
+    followPlacement(assignment);
 
     if (queues.stream().anyMatch(FillQueue::needsSweep)
         || (store.isSpaceScarce() && !wasSpaceScarce)) {
@@ -155,36 +179,60 @@ final class FillPlan {
       filledTopologyId = OptionalLong.of(sweptTopologyId);
     }
     long startNanos = nanoClock.getAsLong();
-    if (sweptSegment == null && schedule.tryStartSweep(startNanos)) {
-      sweptSegment = "";
-      sweptTopologyId = placement.topology().getId();
-      queues.forEach(FillQueue::startSweep);
-      wasSpaceScarce = store.isSpaceScarce();
-      index.sweepNumber++;
-      rates.decayRates();
+    if (sweptSegment == null || (changedKeys != null && sweepKind == SweepKind.PERIODIC)) {
+      startDueSweep(startNanos);
     }
-    if (sweptSegment != null) {
-      isCatalogAvailable = continueSweep(sweptSegment);
+    // Nothing loads before the first sweep, and no check waits for a reader that has just started.
+    if (sweptSegment == null || (hasRanks && !schedule.isStepDue(startNanos))) {
+      return false;
+    }
+    isCatalogAvailable = continueSweep(sweptSegment);
+    if (sweepKind != SweepKind.CHANGED_ROLES) {
       schedule.recordStep(startNanos, nanoClock.getAsLong());
     }
     return sweptSegment != null && isCatalogAvailable;
   }
 
+  private void startDueSweep(long nowNanos) {
+    boolean isRequested = schedule.isRequested();
+    if ((changedKeys == null || isRequested) && schedule.tryStartSweep(nowNanos)) {
+      sweepKind = isRequested ? SweepKind.REQUESTED : SweepKind.PERIODIC;
+      queues.forEach(FillQueue::startSweep);
+      wasSpaceScarce = store.isSpaceScarce();
+      index.sweepNumber++;
+      rates.decayRates();
+    } else if (changedKeys != null && hasRanks) {
+      sweepKind = SweepKind.CHANGED_ROLES;
+      sweptKeys = changedKeys;
+    } else {
+      return;
+    }
+    sweptSegment = "";
+    changedKeys = null;
+    sweptTopologyId = placement.topology().getId();
+  }
+
   /** Rules change often and concern few segments, so they need no sweep. */
   @SuppressWarnings("ReferenceEquality") // Comparing equal rules at each step would be slow.
-  private void followPlacement(Placement target) {
+  private void followPlacement(LocalAssignment assignment) {
     Placement previous = placement;
+    Placement target = assignment.getAssignment().target();
+    if (target == previous) {
+      return;
+    }
     placement = target;
     if (target.topology().getId() != previous.topology().getId()) {
-      schedule.requestUrgentSweep();
+      var newRoles = new RangeRoles(assignment);
+      changedKeys = changedKeys == null ? new BitSet() : changedKeys;
+      changedKeys.or(newRoles.listChangedKeys(roles == null ? newRoles : roles));
+      roles = newRoles;
       long delayNanos = target.topology().hasDepartedMembers() ? RESTART_DURATION.toNanos() : 0;
       standbyStartNanos = nanoClock.getAsLong() + delayNanos;
-    } else if (target != previous) {
-      Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
-          .filter(segment ->
-              !Objects.equals(previous.rules().get(segment), target.rules().get(segment)))
-          .forEach(segment -> considerSegment(segment, false));
     }
+    Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
+        .filter(
+            segment -> !Objects.equals(previous.rules().get(segment), target.rules().get(segment)))
+        .forEach(segment -> considerSegment(segment, false));
   }
 
   /**
@@ -198,18 +246,35 @@ final class FillPlan {
     } catch (RoostException _) {
       return false;
     }
-    versions.forEach(version -> considerShare(createShare(version), false));
+    int rankedCount = 0;
+    for (SegmentVersion version : versions) {
+      if (needsRanking(version)) {
+        considerShare(createShare(version), false);
+        rankedCount++;
+      }
+    }
+    schedule.paceStep(versions.size(), rankedCount, nanoClock.getAsLong());
     sweptSegment = versions.isEmpty() ? null : versions.getLast().segment();
-    if (sweptSegment == null) {
+    if (sweptSegment == null && sweepKind != SweepKind.CHANGED_ROLES) {
       index.forEachObject(object -> {
         if (object.getSweepNumber() != index.sweepNumber && !object.isRetiring()) {
           index.removeRuns(object.getId(), _ -> true);
         }
       });
-
       hasRanks = true;
     }
     return true;
+  }
+
+  private boolean needsRanking(SegmentVersion version) {
+    if (roles == null
+        || !roles.appliesTo(version)
+        || placement.rules().containsKey(version.segment())) {
+      return true;
+    }
+    return sweepKind == SweepKind.CHANGED_ROLES
+        ? RangeRoles.overlapsKeys(version, sweptKeys)
+        : roles.hasRole(version) || index.hasSegment(ObjectId.hashSegment(version.segment()));
   }
 
   /** Queues the segment's latest version if it lacks bytes, and retires the others. */

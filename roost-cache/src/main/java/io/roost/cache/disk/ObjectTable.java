@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,14 @@ final class ObjectTable {
     }
   }
 
+  boolean hasSegment(long segmentHash) {
+    int entry = buckets[getBucket(segmentHash)];
+    while (entry != NO_ENTRY && getSlab(entry).segmentHashes[entry % SLAB_LENGTH] != segmentHash) {
+      entry = getNext(entry);
+    }
+    return entry != NO_ENTRY;
+  }
+
   List<DiskObject> listVersions(long segmentHash) {
     List<DiskObject> versions = new ArrayList<>(1);
     for (int entry = buckets[getBucket(segmentHash)]; entry != NO_ENTRY; entry = getNext(entry)) {
@@ -93,12 +102,20 @@ final class ObjectTable {
     return versions;
   }
 
-  /** {@code action} may change or remove the object that it is given. */
-  void forEachObject(Consumer<DiskObject> action) {
+  /**
+   * Passes on the objects with a run of at most {@code maxRank}, and allocates nothing for the
+   * others. {@code action} may change or remove the object that it is given.
+   */
+  void forEachObject(IntSupplier maxRank, Consumer<DiskObject> action) {
     for (int firstEntry : buckets) {
       for (int entry = firstEntry, next; entry != NO_ENTRY; entry = next) {
         next = getNext(entry);
-        action.accept(getObject(entry));
+        Slab slab = getSlab(entry);
+        int offset = entry % SLAB_LENGTH;
+        if (DiskObject.findLowestRank(slab.inlineRuns[offset], slab.runFields[offset])
+            <= maxRank.getAsInt()) {
+          action.accept(getObject(entry));
+        }
       }
     }
   }

@@ -5,7 +5,6 @@ import io.roost.cache.load.RangeRequest;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** This reader's cache, as a {@link FillServer} uses it. No method blocks on I/O. */

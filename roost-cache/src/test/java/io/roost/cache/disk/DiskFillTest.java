@@ -385,6 +385,42 @@ final class DiskFillTest {
     assertThat(versions).allMatch(disk::hasObject);
   }
 
+  @Test
+  void aNewTopologyLoadsTheTenantsWhoseSlotsItGainsAndKeepsTheOthers() {
+    var scheme = new PartitionScheme(0, 16 + 4, 64).withLocalSpan(16);
+    List<SegmentVersion> versions =
+        IntStream.range(0, 640)
+            .mapToObj(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i % 64 << 20)))
+            .toList();
+    disk.assignment = DiskFixture.createAssignment(9, scheme);
+    disk.startTier(8 * MIB);
+    List<SegmentVersion> initial = versions.stream().filter(disk::hasObject).toList();
+
+    disk.assignment = DiskFixture.createAssignment(4, scheme);
+    disk.finishFill();
+
+    assertThat(disk.getElapsedTime()).isLessThan(SweepSchedule.PERIOD);
+    assertThat(versions.stream().filter(disk::hasObject).count()).isGreaterThan(initial.size());
+    assertThat(versions)
+        .allMatch(version ->
+            disk.hasObject(version)
+                == (initial.contains(version) || listRequests(version, Role.NONE).isEmpty()));
+  }
+
+  @Test
+  void pacesEverySweepButTheFirst() {
+    IntStream.range(0, 8000).forEach(i -> disk.publishSegment("empty-" + i, 0));
+    disk.startTier(MIB);
+    disk.advanceClock(SweepSchedule.PERIOD);
+    Duration start = disk.getElapsedTime();
+
+    disk.finishFill();
+
+    // The fixture takes a step of 100 segments every 10 ms, and the pace allows 8,400 a second.
+    assertThat(start.minus(SweepSchedule.PERIOD)).isLessThan(Duration.ofMillis(850));
+    assertThat(disk.getElapsedTime().minus(start)).isGreaterThan(Duration.ofMillis(900));
+  }
+
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {
     var roles = disk.assignment.getRoles(version.segment(), version.chooseLayout());
     return disk.listPageRequests(version).stream()

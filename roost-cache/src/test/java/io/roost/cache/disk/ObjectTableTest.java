@@ -3,8 +3,10 @@ package io.roost.cache.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,9 +30,14 @@ final class ObjectTableTest {
 
     Map<ObjectId, List<BlockRun>> actual = new HashMap<>();
     table.forEachObject(
+        () -> 255,
         object -> actual.put(object.getId(), table.findObject(object.getId()).getRuns()));
     assertThat(actual).isEqualTo(expected).hasSize(table.getObjectCount());
-    table.forEachObject(object -> table.putRuns(object.getId(), List.of(), (byte) 0));
+    Set<ObjectId> lowRanked = new HashSet<>();
+    table.forEachObject(() -> 99, object -> lowRanked.add(object.getId()));
+    expected.values().removeIf(runs -> runs.stream().allMatch(run -> run.rank() > 99));
+    assertThat(lowRanked).isEqualTo(expected.keySet());
+    table.forEachObject(() -> 255, object -> table.putRuns(object.getId(), List.of(), (byte) 0));
     assertThat(table.getObjectCount()).isZero();
     assertThat(table.getHeapShare()).isZero();
   }

@@ -37,7 +37,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -269,8 +268,7 @@ final class FillFleet {
     }
 
     @Override
-    public CompletableFuture<Void> offerBytes(
-        RangeRequest request, MemorySegment bytes) {
+    public CompletableFuture<Void> offerBytes(RangeRequest request, MemorySegment bytes) {
       switch (request) {
         case PageRequest pages -> pages.pages().forEach(page -> cachedKeys.set(page.firstKey()));
         case DirectoryRequest _ -> hasDirectory = true;

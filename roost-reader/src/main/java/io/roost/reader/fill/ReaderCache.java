@@ -19,7 +19,6 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +74,7 @@ final class ReaderCache implements LocalCache {
   }
 
   @Override
-  public CompletableFuture<Void> offerBytes(
-      RangeRequest request, MemorySegment bytes) {
+  public CompletableFuture<Void> offerBytes(RangeRequest request, MemorySegment bytes) {
     // A directory enters the cache through its own load, which shares the caller's store read.
     return getCache()
         .getDirectory(request.version())
@@ -84,7 +82,8 @@ final class ReaderCache implements LocalCache {
   }
 
   /** The bytes were verified against the sender's entries, so those must be the directory's. */
-  private CompletableFuture<Void> offerPages(RangeRequest request, PageDirectory directory, MemorySegment bytes) {
+  private CompletableFuture<Void> offerPages(
+      RangeRequest request, PageDirectory directory, MemorySegment bytes) {
     if (request instanceof PageRequest(var version, List<PageEntry> pages, _, _)) {
       int start = directory.findCeilingPage(pages.getFirst().firstKey());
       int end = Math.min(directory.getPageCount(), start + pages.size());
