@@ -1,5 +1,7 @@
 package io.roost.client;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
 import io.roost.protocol.Expression;
 import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.placement.Assignment;
@@ -20,9 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class SegmentTracker {
   static final TaggedVersion NO_VERSION = new TaggedVersion(0, TaggedVersion.NO_TAG);
 
-  private static final long MAX_CACHED_BYTES = 64 << 20;
+  /** 64 MiB hold about 20,000 expressions of 8 operands. */
+  private static final long MAX_CACHED_BYTES =
+      Math.max(64 << 20, Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16));
+
   private static final int BYTES_PER_EXPRESSION = 256;
   private static final int BYTES_PER_CHARACTER = 16;
+
+  /** Bounds the work of one eviction. */
+  private static final int MAX_SPARED_COUNT = 64;
 
   /** The newest version seen of one segment, and that version's layout. */
   static final class SegmentState {
@@ -35,13 +43,23 @@ final class SegmentTracker {
   private final Map<String, SegmentState> states = new ConcurrentHashMap<>();
   private final Map<String, TrackedExpression> expressions = new ConcurrentHashMap<>();
   private final AtomicInteger expressionCount = new AtomicInteger();
-  private final AtomicLong cachedBytes = new AtomicLong();
+  private final long maxCachedBytes;
+
+  /** Its lock guards it, {@code cachedBytes} and the changes of {@code expressions}. */
+  private final Queue<TrackedExpression> evictionOrder = new ArrayDeque<>();
+
+  private long cachedBytes;
   private volatile OperandCache operandCache = new OperandCache(Assignment.EMPTY.serving());
 
   /** Odd while a state changes. So an even value that has not changed proves that no state has. */
   private volatile long changeCount;
 
   SegmentTracker(boolean sendsLastSeenVersions) {
+    this(sendsLastSeenVersions, MAX_CACHED_BYTES);
+  }
+
+  SegmentTracker(boolean sendsLastSeenVersions, long maxCachedBytes) {
+    this.maxCachedBytes = maxCachedBytes;
     this.sendsLastSeenVersions = sendsLastSeenVersions;
   }
 
@@ -51,14 +69,38 @@ final class SegmentTracker {
     if (expression == null) {
       expression =
           new TrackedExpression(this, Expression.parse(text), expressionCount.getAndIncrement());
-      int estimatedBytes = BYTES_PER_EXPRESSION + BYTES_PER_CHARACTER * text.length();
-      if (cachedBytes.addAndGet(estimatedBytes) > MAX_CACHED_BYTES) {
-        cachedBytes.set(0);
-        expressions.clear();
-      }
-      expressions.put(text, expression);
+      expression = cacheExpression(text, expression);
+    } else if (!expression.isReused) {
+      expression.isReused = true;
     }
     return expression;
+  }
+
+  /** Evicts one expression at a time, and spares those that were used since the last round. */
+  private TrackedExpression cacheExpression(String text, TrackedExpression expression) {
+    synchronized (evictionOrder) {
+      TrackedExpression known = expressions.putIfAbsent(text, expression);
+      if (known != null) {
+        return known;
+      }
+      cachedBytes += estimateBytes(expression);
+      for (int count = 0; cachedBytes > maxCachedBytes && !evictionOrder.isEmpty(); count++) {
+        TrackedExpression oldest = evictionOrder.remove();
+        if (oldest.isReused && count < MAX_SPARED_COUNT) {
+          oldest.isReused = false;
+          evictionOrder.add(oldest);
+        } else {
+          expressions.remove(oldest.expression.getText());
+          cachedBytes -= estimateBytes(oldest);
+        }
+      }
+      evictionOrder.add(expression);
+      return expression;
+    }
+  }
+
+  private static long estimateBytes(TrackedExpression tracked) {
+    return BYTES_PER_EXPRESSION + (long) BYTES_PER_CHARACTER * tracked.expression.getText().length();
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing the rules would cost more than a check.

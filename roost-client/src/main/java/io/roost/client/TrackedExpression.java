@@ -18,6 +18,9 @@ final class TrackedExpression {
   final Expression expression;
   final int serialNumber;
 
+  /** A hint for the eviction of expressions, so threads may race. */
+  boolean isReused;
+
   // Copies from the expression. With many expressions, each further object is a cache miss.
   final int segmentCount;
   private final String text;
