@@ -1,5 +1,6 @@
 package io.roost.tools;
 
+import java.util.regex.Pattern;
 import io.roost.bench.local.ServerSettings;
 import io.roost.bench.valkey.ValkeyComparison;
 import io.roost.bench.workload.Dataset;
@@ -51,6 +52,12 @@ final class BenchValkeyCommand implements Callable<Integer> {
   private int seconds = 3;
 
   @Option(
+      names = "--cases",
+      paramLabel = "REGEX",
+      description = "Runs only the rows that match, such as 'single|1 reader'. Default: all.")
+  private Pattern caseFilter = Pattern.compile("");
+
+  @Option(
       names = "--memory-limit",
       paramLabel = "SIZE",
       description = "Memory of each reader. Default: ${DEFAULT-VALUE}.")
@@ -68,7 +75,7 @@ final class BenchValkeyCommand implements Callable<Integer> {
     var comparison =
         new ValkeyComparison(
             new ValkeyComparison.Settings(
-                seed, idCount, roundCount, Duration.ofSeconds(seconds), program),
+                seed, idCount, roundCount, Duration.ofSeconds(seconds), program, caseFilter),
             System.err::println);
     Path logDirectory = Files.createTempDirectory("roost-bench-");
     System.err.println("The servers' logs are in " + logDirectory);

@@ -1,5 +1,6 @@
 package io.roost.bench.valkey;
 
+import java.util.regex.Pattern;
 import static io.roost.bench.report.Formats.formatDecimal;
 
 import io.roost.bench.local.LocalFleet;
@@ -53,9 +54,10 @@ public final class ValkeyComparison {
    *
    * @param idCount the size of the id space, in which the operands keep their densities
    * @param duration the measured time of each case in each round
+   * @param caseFilter selects the cases of readers by the first two columns of their rows
    */
   public record Settings(
-      long seed, long idCount, int roundCount, Duration duration, String program) {
+      long seed, long idCount, int roundCount, Duration duration, String program, Pattern caseFilter) {
     public Settings {
       Arguments.checkRange("roundCount", roundCount, 1, 100);
       Arguments.checkRange("duration in seconds", duration.toSeconds(), 1, 3_600);
@@ -160,6 +162,7 @@ public final class ValkeyComparison {
           "1 reader, native",
           _ -> new PacedSession(oneReader.openSingleCheckSession(), pacedLatencyNanos::recordValue),
           oneReader);
+      removeUnselectedCases();
       samples.keySet().forEach(this::fillCaches);
       for (int round = 1; round <= settings.roundCount; round++) {
         progress.accept("Round " + round + " of " + settings.roundCount);
@@ -180,6 +183,20 @@ public final class ValkeyComparison {
   private void addRoostCase(
       Load load, String name, CheckSession.Factory sessions, RoostTarget roost) {
     addCase(new Case(load, name, sessions, roost::readCpuMicros, roost));
+  }
+
+  /** Keeps Valkey's case of each load that has a selected one. */
+  private void removeUnselectedCases() {
+    List<Case> selected =
+        samples.keySet().stream()
+            .filter(each -> settings.caseFilter.matcher(each.load.name + " " + each.name).find())
+            .toList();
+    samples
+        .keySet()
+        .removeIf(each ->
+            each.roost == null
+                ? selected.stream().noneMatch(other -> other.load.equals(each.load))
+                : !selected.contains(each));
   }
 
   private void addCase(Case added) {
