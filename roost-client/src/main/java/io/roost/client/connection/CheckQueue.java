@@ -6,14 +6,22 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The single checks that wait for one connection's event loop, which merges those that it finds. No
- * check waits for another. Any thread may add, at the cost of one compare-and-set.
+ * The single checks that wait for one connection's event loop, which merges those that it finds. Any
+ * thread may add, at the cost of one compare-and-set.
+ *
+ * <p>While the reader has several frames to respond to, checks stay here until its next response,
+ * or the next tick of the timer. They would wait in the reader anyway, and here they merge and wake
+ * no thread. See journal/merged-checks.md.
  */
 final class CheckQueue implements ConnectionScheduler.Submission {
   /** A power of two. Two expressions with the same slot only merge less. */
   private static final int OPEN_FRAME_COUNT = 64;
 
   private final ReaderConnection connection;
+
+  // Confined to the event loop.
+  private boolean isDeferred;
+  private boolean isResumed;
 
   /** A stack. The queue is submitted whenever it ceases to be empty. */
   private final AtomicReference<@Nullable SingleCheck<?>> newest = new AtomicReference<>();
@@ -41,8 +49,23 @@ final class CheckQueue implements ConnectionScheduler.Submission {
 
   @Override
   public void send(long nowNanos) {
+    isDeferred = !isResumed && connection.hasQueuedFrames();
+    isResumed = false;
+    if (isDeferred) {
+      connection.scheduler.armTimer(nowNanos, 0);
+      return;
+    }
     for (MergedChecks<?> checks : mergeChecks()) {
       checks.send(nowNanos);
+    }
+  }
+
+  /** Submits the checks that {@link #send} has deferred. */
+  void resumeSending() {
+    if (isDeferred) {
+      isDeferred = false;
+      isResumed = true;
+      connection.scheduler.submit(this);
     }
   }
 

@@ -38,6 +38,9 @@ final class ReaderConnection {
   /** The id of HELLO, of pings, and of the error that a reader sends before it closes. */
   private static final int CONTROL_REQUEST_ID = 0;
 
+  /** Fewer unacknowledged frames may all be in transit. */
+  private static final int MIN_QUEUED_FRAME_COUNT = 8;
+
   final ReaderEndpoint endpoint;
   final ConnectionScheduler scheduler;
 
@@ -79,6 +82,11 @@ final class ReaderConnection {
   /** Returns the work, in ids, that the reader has not begun. May be called from any thread. */
   int estimateBacklog() {
     return window.getLoad() + checkQueue.estimateLength();
+  }
+
+  /** If it returns true, a response, a failure or the timer resumes {@link #checkQueue}. */
+  boolean hasQueuedFrames() {
+    return window.getCheckCount() >= MIN_QUEUED_FRAME_COUNT;
   }
 
   void send(Call<?> call, long nowNanos) {
@@ -190,6 +198,7 @@ final class ReaderConnection {
   void recordInput() {
     idleStartNanos = System.nanoTime();
     endpoint.getFailureDetector().setOverdue(false);
+    checkQueue.resumeSending();
   }
 
   /** Handles the frame whose payload is the readable bytes. Throws if the frame is malformed. */
@@ -310,6 +319,7 @@ final class ReaderConnection {
 
   /** Handles whatever is due, and returns whether the connection still needs the timer. */
   boolean checkTimeouts(long nowNanos) {
+    checkQueue.resumeSending();
     expireCalls(nowNanos);
     if (!pendingCalls.isEmpty()) {
       reportOverdueChecks(nowNanos);
@@ -408,6 +418,7 @@ final class ReaderConnection {
   /** Closes the socket and fails every pending call. The next call opens a new socket. */
   void fail(RoostException error) {
     endpoint.options.reportFailure(endpoint.getAddress(), error);
+    checkQueue.resumeSending();
     if (socket != null) {
       if (!pendingCalls.isEmpty() && socket.connectedAddress != null) {
         addressOrder.recordFailure(socket.connectedAddress, System.nanoTime());
