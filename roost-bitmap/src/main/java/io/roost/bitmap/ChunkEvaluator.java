@@ -13,8 +13,8 @@ import java.util.List;
  * Evaluates a whole expression one chunk at a time, reading its operands in place.
  *
  * <p>For each chunk, set its key, bind every operand and then ask for the count or the result. An
- * operand starts empty and keeps its binding until it is set again. Nothing is allocated after
- * construction, which takes 16 KiB per level of nesting. Not thread-safe.
+ * operand starts empty and keeps its binding until it is set again. It allocates up to 16 KiB per
+ * level of nesting, once. Not thread-safe.
  */
 public final class ChunkEvaluator {
   private final BoundContainer[] containers;
@@ -73,7 +73,7 @@ public final class ChunkEvaluator {
       return 0;
     }
     if (root.isSparse()) {
-      char[] values = root.scratch.values;
+      char[] values = root.scratch.getValues();
       int count = root.writeValues(values);
       if (count > 0) {
         sink.writeValues(key, values, count);

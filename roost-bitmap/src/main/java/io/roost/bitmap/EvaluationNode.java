@@ -1,5 +1,7 @@
 package io.roost.bitmap;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A node of a compiled expression.
  *
@@ -14,8 +16,23 @@ package io.roost.bitmap;
 abstract sealed class EvaluationNode
     permits OperandNode, ConditionNode, IntersectionNode, UnionNode {
   static final class Scratch {
-    final long[] words = new long[Chunks.WORD_COUNT];
-    final char[] values = new char[Chunks.MAX_ARRAY_CARDINALITY];
+    // Allocated on first use, because a count of a few chunks needs few of them or none.
+    private long @Nullable [] words;
+    private char @Nullable [] values;
+
+    long[] getWords() {
+      if (words == null) {
+        words = new long[Chunks.WORD_COUNT];
+      }
+      return words;
+    }
+
+    char[] getValues() {
+      if (values == null) {
+        values = new char[Chunks.MAX_ARRAY_CARDINALITY];
+      }
+      return values;
+    }
   }
 
   final Scratch scratch;
@@ -45,8 +62,8 @@ abstract sealed class EvaluationNode
   abstract int writeValues(char[] target);
 
   final long[] materializeWords() {
-    writeWords(scratch.words);
-    return scratch.words;
+    writeWords(scratch.getWords());
+    return scratch.getWords();
   }
 
   void addTo(long[] target) {

@@ -65,11 +65,11 @@ final class IntersectionNode extends EvaluationNode {
     if (stepCount == 2
         && getNode(0) instanceof OperandNode source
         && getNode(1) instanceof OperandNode filter) {
-      int commonCount = PairCounts.countIntersection(source, filter, scratch.values);
+      int commonCount = PairCounts.countIntersection(source, filter, scratch.getValues());
       return isNegated(1) ? source.countValues() - commonCount : commonCount;
     }
     if (isSparse()) {
-      return writeValues(scratch.values);
+      return writeValues(scratch.getValues());
     }
     collectBitmaps();
     return bitmaps.canCount() ? bitmaps.countBits() : Chunks.countBits(materializeWords());

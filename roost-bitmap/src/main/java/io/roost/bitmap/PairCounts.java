@@ -17,7 +17,7 @@ final class PairCounts {
     if (a.getUpperBound() < b.getLowerBound() || b.getUpperBound() < a.getLowerBound()) {
       return 0;
     }
-    char[] runs = right.scratch.values;
+    char[] runs = right.scratch.getValues();
     return switch (a.type) {
       case ARRAY ->
           b.type == ContainerType.RUN

@@ -49,7 +49,7 @@ final class UnionNode extends EvaluationNode {
     if (activeCount == 2
         && active[0] instanceof OperandNode left
         && active[1] instanceof OperandNode right) {
-      int commonCount = PairCounts.countIntersection(left, right, scratch.values);
+      int commonCount = PairCounts.countIntersection(left, right, scratch.getValues());
       return left.countValues() + right.countValues() - (exclusive ? 2 : 1) * commonCount;
     }
     collectComplements();

@@ -1,16 +1,15 @@
 package io.roost.client;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
 import io.roost.protocol.Expression;
 import io.roost.protocol.TaggedVersion;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +99,8 @@ final class SegmentTracker {
   }
 
   private static long estimateBytes(TrackedExpression tracked) {
-    return BYTES_PER_EXPRESSION + (long) BYTES_PER_CHARACTER * tracked.expression.getText().length();
+    return BYTES_PER_EXPRESSION
+        + (long) BYTES_PER_CHARACTER * tracked.expression.getText().length();
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing the rules would cost more than a check.

@@ -1,6 +1,5 @@
 package io.roost.tools;
 
-import java.util.regex.Pattern;
 import io.roost.bench.local.ServerSettings;
 import io.roost.bench.valkey.ValkeyComparison;
 import io.roost.bench.workload.Dataset;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,6 +1,5 @@
 package io.roost.bench.valkey;
 
-import java.util.regex.Pattern;
 import static io.roost.bench.report.Formats.formatDecimal;
 
 import io.roost.bench.local.LocalFleet;
@@ -29,6 +28,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
@@ -57,7 +57,12 @@ public final class ValkeyComparison {
    * @param caseFilter selects the cases of readers by the first two columns of their rows
    */
   public record Settings(
-      long seed, long idCount, int roundCount, Duration duration, String program, Pattern caseFilter) {
+      long seed,
+      long idCount,
+      int roundCount,
+      Duration duration,
+      String program,
+      Pattern caseFilter) {
     public Settings {
       Arguments.checkRange("roundCount", roundCount, 1, 100);
       Arguments.checkRange("duration in seconds", duration.toSeconds(), 1, 3_600);

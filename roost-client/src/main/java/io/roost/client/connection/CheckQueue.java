@@ -6,8 +6,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The single checks that wait for one connection's event loop, which merges those that it finds. Any
- * thread may add, at the cost of one compare-and-set.
+ * The single checks that wait for one connection's event loop, which merges those that it finds.
+ * Any thread may add, at the cost of one compare-and-set.
  *
  * <p>While the reader has several frames to respond to, checks stay here until its next response,
  * or the next tick of the timer. They would wait in the reader anyway, and here they merge and wake

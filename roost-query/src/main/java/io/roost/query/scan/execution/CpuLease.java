@@ -38,7 +38,8 @@ final class CpuLease implements AutoCloseable {
       if (System.nanoTime() - sliceStartNanos < SLICE_NANOS) {
         return;
       }
-      if (isSaturated.getAsBoolean()) {
+      // A short scan would hold the permit far longer for the pause than for its work.
+      if (sliceCount >= SLICES_PER_LEASE && isSaturated.getAsBoolean()) {
         Thread.sleep(SATURATED_PAUSE_MILLIS);
       }
       if (++sliceCount % SLICES_PER_LEASE == 0) {

@@ -14,8 +14,11 @@ import java.util.Arrays;
 public final class ResultChunk {
   private final ChunkEvaluator evaluator;
   private final int operandCount;
-  private final long[] words = new long[Chunks.WORD_COUNT];
-  private final long[] mask = new long[Chunks.WORD_COUNT];
+
+  // Allocated on first use, because a count of whole chunks needs neither.
+  private long[] words = {};
+  private long[] mask = {};
+
   private int key;
 
   ResultChunk(Expression expression) {
@@ -56,6 +59,10 @@ public final class ResultChunk {
 
   /** Returns the ids in {@code range} as bitmap words, which the next call overwrites. */
   public long[] evaluateWords(IdRange range) {
+    if (words.length == 0) {
+      words = new long[Chunks.WORD_COUNT];
+      mask = new long[Chunks.WORD_COUNT];
+    }
     evaluator.evaluate(words);
     IdRange clipped = range.clipToKeys(key, key);
     Arrays.fill(mask, 0);
