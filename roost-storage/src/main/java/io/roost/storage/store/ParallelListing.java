@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Lists a prefix as concurrent key ranges, without knowing how its keys are distributed.
  *
  * <p>The keys of a page share a beginning, and every later page differs from it somewhere. So after
- * a page, the rest of its range is split at the successor of each character of that beginning.
+ * a page, the rest of its range is split after each prefix of that beginning.
  */
 public final class ParallelListing {
   private static final int MAX_RANGE_COUNT = 32;
@@ -86,16 +86,20 @@ public final class ParallelListing {
         CompletableFuture.allOf(splits.toArray(CompletableFuture<?>[]::new)));
   }
 
-  /** Returns ASCII keys after {@code last} that contain no further slash, in descending order. */
+  /**
+   * Returns ASCII keys after {@code last}, in descending order. No name has a tilde, so none is a
+   * directory's, whose keys SeaweedFS would skip.
+   */
   private List<String> listSplitKeys(String first, String last) {
     List<String> keys = new ArrayList<>();
     for (int index = prefix.length(); index < Math.min(first.length(), last.length()); index++) {
       char character = last.charAt(index);
-      if (character != first.charAt(index) || character == '/' || character > 'z') {
+      if (character != first.charAt(index) || character == '/' || character >= '~') {
         break;
       }
-      if (character >= '0' && character < 'z') {
-        keys.add(last.substring(0, index) + (char) (character + 1));
+      String key = last.substring(0, index + 1) + '~';
+      if (key.compareTo(last) > 0) {
+        keys.add(key);
       }
     }
     return keys;

@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.ObjectKey;
@@ -19,7 +20,20 @@ class ParallelListingTest {
   @ParameterizedTest
   @ValueSource(strings = {"numbered", "unpadded", "hashed", "random"})
   void visitsEveryKeyOnceInSeveralRanges(String shape) {
-    var store = new InMemoryObjectStore();
+    var store =
+        new InterceptingObjectStore(new InMemoryObjectStore()) {
+          // Like SeaweedFS, it skips the keys of a directory that startAfter names.
+          @Override
+          public ListPage listPage(String prefix, String startAfter) {
+            boolean isDirectory = shape.equals("hashed") && startAfter.matches("data/\\w\\w");
+            return super.listPage(prefix, isDirectory ? startAfter + "/~" : startAfter);
+          }
+
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            return request.get();
+          }
+        };
     var random = new Random(1);
     Set<String> keys = new HashSet<>();
     for (int index = 0; index < KEY_COUNT; index++) {
@@ -43,16 +57,16 @@ class ParallelListingTest {
     assertThat(splitCount).hasValueGreaterThan(3);
   }
 
-  /** Unpadded and random names include the split keys themselves. */
+  /** Random names include the split keys themselves. */
   private static String createKey(String shape, int index, Random random) {
     return switch (shape) {
       case "numbered" -> "data/audience-%09d".formatted(index);
       case "unpadded" -> "data/" + index;
-      case "hashed" -> new ObjectKey("audience-" + index, 1, 0, index).format();
+      case "hashed" -> new ObjectKey("s" + (index % 2 == 0 ? index : index % 20), index, 0, index).format();
       default ->
           random
               .ints(random.nextInt(1, 9), 0, 8)
-              .map("-.09_yzé"::charAt)
+              .map("-.09_z~é"::charAt)
               .collect(
                   () -> new StringBuilder("data/"),
                   StringBuilder::appendCodePoint,
