@@ -19,4 +19,4 @@ Segments without settings, as f3adcc0 left them, are still all read at once.
 
 ## Remaining
 
-A collection still lists all keys in sequence and holds them on the heap: by calculation 3,000 requests and 3 minutes for 1 million segments. The effect on a fleet's checks was not measured.
+The effect on a fleet's checks was not measured. [A later change](million-segments.md) made the listings concurrent and compact.

@@ -33,5 +33,20 @@ no publisher, on four cores and after the [client](split-batches.md) and the eva
 That is a quarter of the plain rate, where half was the goal. Checking ahead, or growing the batch by itself, would be faster with small batches. Both were rejected: once a mailer's queue
 fills, the ids that were checked early leave minutes later, and miss the unsubscribes in between.
 
+**One wait for a batch.** Beside a publisher that adds without pause, that recipe fell to 4 million ids/s: each slice waited for a read of its own while it held the reader's memory.
+The recipe now sends one `@latest` check of a single id, and then checks the batch with that version as its minimum. One reader, its store, the publisher and 32 workers shared three cores
+of a busy machine, in three alternating runs of 4 s. Each batch checked the last acknowledged id.
+
+| Check | Ids in a batch | Million ids/s | Batches that missed that id |
+| --- | ---: | --- | --- |
+| Plain | 300,000 | 50, 57, 66 | 1,241 of 2,397 |
+| `@latest` in every slice | 300,000 | 4.1, 4.7, 4.8, and 8 batches failed | 0 |
+| **One `@latest`, then a minimum** | 300,000 | **38, 43, 44** | 0 of 1,714 |
+| The same | 100,000 | 17.5, 18.3, 18.6 | 0 of 2,208 |
+| The same, one run | 10,000 | 1.9 | 0 of 799 |
+
+A batch waits about 0.17 s while versions land, so half of the plain rate takes about 200,000 ids in each. No design reaches it with small batches:
+32 workers with 10,000 ids cannot pass 6.4 million a second at one read of 50 ms.
+
 **Not tried.** Reads of one name run one after another, so a batch waits for about two, and for all of a slow one. Starting one every 50 ms would cut the wait to about 75 ms,
 but `KnownVersions` would have to order their results.

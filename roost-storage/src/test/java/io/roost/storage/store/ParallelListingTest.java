@@ -1,6 +1,5 @@
 package io.roost.storage.store;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.ObjectKey;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -62,7 +62,8 @@ class ParallelListingTest {
     return switch (shape) {
       case "numbered" -> "data/audience-%09d".formatted(index);
       case "unpadded" -> "data/" + index;
-      case "hashed" -> new ObjectKey("s" + (index % 2 == 0 ? index : index % 20), index, 0, index).format();
+      case "hashed" ->
+          new ObjectKey("s" + (index % 2 == 0 ? index : index % 20), index, 0, index).format();
       default ->
           random
               .ints(random.nextInt(1, 9), 0, 8)
