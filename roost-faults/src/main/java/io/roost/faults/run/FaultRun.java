@@ -191,9 +191,10 @@ public final class FaultRun {
           new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace);
       var updates = new UpdateLoad(clients, updateRandom);
       var events = new EventTimeLoad(clients, settings.seed() + 6);
-      try (events) {
+      try (events;
+          var eventTasks = new TaskGroup()) {
+        events.startLoads(eventTasks);
         try (var updateTasks = new TaskGroup()) {
-          events.startLoads(updateTasks);
           updates.startUpdates(updateTasks);
           new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
           network.startCuttingOff(updateTasks);

@@ -45,6 +45,10 @@ public final class EventTimeLoad implements AutoCloseable {
       List.of(Kind.EVENTS, Kind.EVENTS, Kind.EVENTS, Kind.ADD, Kind.REMOVE, Kind.EXPORT);
   private static final String EXPRESSION = TimedLoad.SEGMENT + "@latest";
   private static final Duration LOAD_INTERVAL = Duration.ofMillis(200);
+
+  /** Outlasts most faults of the store, so that loads are also acknowledged during them. */
+  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(30);
+
   private static final int CALLER_COUNT = 3;
 
   private final UpdateClients clients;
@@ -162,7 +166,7 @@ public final class EventTimeLoad implements AutoCloseable {
         load,
         () ->
             random.nextBoolean()
-                ? callWriter(request, UpdateCaller.HTTP_TIMEOUT)
+                ? callWriter(request, random.nextInt(4) == 0 ? UpdateCaller.HTTP_TIMEOUT : LONG_TIMEOUT)
                 : clients.callBalancer(request.withFault(faults[random.nextInt(faults.length)])));
   }
 
