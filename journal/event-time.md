@@ -51,9 +51,18 @@ A repeated freeze with another time returned its original version instead of an 
 
 One run on three cores that other jobs shared, so only its correctness counts: two writers, a store with 20-80 ms, a list of 1.1 million ids, and 10 Python requests a second of 1,000 events on 200,000 ids.
 Events were 0.5 s late on average, and 20 s in every twentieth request. Two exports, 15 and 28 s old, landed meanwhile, and each writer was killed once.
-All 400,000 events were acknowledged in 41 s, with a median of 2.0 s and a p99 of 7.2 s, and no id was wrong. The fault test does not send events yet.
+All 400,000 events were acknowledged in 41 s, with a median of 2.0 s and a p99 of 7.2 s, and no id was wrong.
 
 ## Found by reading
 
 An export reads the later events before it takes the lock, and kept them if a deletion or a repair came in between. Their ids then kept the new base's membership,
 so an id that both the export and a later event added was missing. A version without a time now discards what was read before it.
+
+## In the fault test
+
+A second review of the rule's code found no loss. The fault test now sends events, updates and exports on 16 ids, late, tied and repeated, through the writers and the balancer. Each load is its own `source`,
+so the history says which loads a version holds, and the checker computes every version from their times alone. An export is modelled as an event for each id.
+
+`@latest` is checked on this segment only, right after each acknowledgement. In the common query stream it would make readers switch, and so hide one that stays stale.
+
+With the other callers' 4 s timeout, a short run on two cores acknowledged only 5 of 70 calls: the store is never free of faults. With 30 s for most calls, and loads until the run ends, it was 181 of 221.

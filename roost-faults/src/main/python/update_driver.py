@@ -104,7 +104,10 @@ def run_call(client: Client, request: dict[str, Any]) -> None:
     try:
         reply["version"] = send_update(client, request["update"], call).version
     except RoostError as error:
-        reply.update(code=OUTCOME_BY_CLIENT_CODE.get(error.code, error.code), message=str(error))
+        # The balancer reached no writer for the read of the start version, so no load was sent.
+        is_bad_gateway = error.message.startswith("HTTP 502 ") and not call.start_versions
+        code = "unreachable" if is_bad_gateway else error.code
+        reply.update(code=OUTCOME_BY_CLIENT_CODE.get(code, code), message=str(error))
     except Exception as error:
         reply.update(code="malformed", message=repr(error))
     end_time = time.monotonic()

@@ -166,7 +166,8 @@ public final class EventTimeLoad implements AutoCloseable {
         load,
         () ->
             random.nextBoolean()
-                ? callWriter(request, random.nextInt(4) == 0 ? UpdateCaller.HTTP_TIMEOUT : LONG_TIMEOUT)
+                ? callWriter(
+                    request, random.nextInt(4) == 0 ? UpdateCaller.HTTP_TIMEOUT : LONG_TIMEOUT)
                 : clients.callBalancer(request.withFault(faults[random.nextInt(faults.length)])));
   }
 
