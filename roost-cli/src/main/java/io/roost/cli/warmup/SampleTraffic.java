@@ -1,5 +1,6 @@
 package io.roost.cli.warmup;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.roost.client.RoostClient;
@@ -33,7 +34,7 @@ final class SampleTraffic {
   private static final int AUDIENCE_SIZE_COUNT = 11;
   private static final int NATIVE_BURST_COUNT = 80;
   private static final int TEXT_CHECK_COUNT = 40;
-  private static final int BATCH_SIZE = 50;
+  private static final int BATCH_SIZE = 300;
 
   private record Check(String expression, long id) {}
 
@@ -66,9 +67,10 @@ final class SampleTraffic {
       sendNativeChecks(client, burst % 2 == 0 ? 16 : 1);
     }
     SampleSegment segment = selectSegment(SHARED_SEGMENTS);
-    client.containsEach(
-        segment.name(),
-        IntStream.range(0, BATCH_SIZE).mapToLong(_ -> segment.selectId(random)).toArray());
+    long[] ids = IntStream.range(0, BATCH_SIZE).mapToLong(_ -> segment.selectId(random)).toArray();
+    client.containsEach(createCheck().expression(), ids);
+    Arrays.sort(ids);
+    client.containsEach(createCheck().expression(), ids);
     client.count("bitmaps-a AND bitmaps-b EXCLUDING " + segment.name());
     client.count("bitmaps-a AND bitmaps-b EXCLUDING " + selectSegment(audiences).name());
     sendTextChecks(reader, "", this::encodeHttpCheck, "{\"member\":");
@@ -85,7 +87,14 @@ final class SampleTraffic {
 
   private Check createCheck() {
     SampleSegment segment = selectSegment(random.nextBoolean() ? SHARED_SEGMENTS : audiences);
-    String filter = random.nextBoolean() ? "" : " AND bitmaps-b EXCLUDING arrays";
+    String filter =
+        switch (random.nextInt(3)) {
+          case 0 -> "";
+          case 1 -> " AND bitmaps-b EXCLUDING arrays";
+          default ->
+              " OR %s OR runs EXCLUDING %s EXCLUDING arrays"
+                  .formatted(selectSegment(audiences).name(), selectSegment(audiences).name());
+        };
     return new Check(segment.name() + filter, segment.selectId(random));
   }
 
