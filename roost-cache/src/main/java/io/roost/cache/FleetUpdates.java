@@ -101,15 +101,17 @@ final class FleetUpdates {
       SegmentRoles roles = index.findRoles(cached.version);
       for (int entry = 0; entry < cached.table.getEntryCount(); entry++) {
         double rate = controller.ranker.getMissingHitRate(cached, entry, minRank);
-        if (rate > 0
-            && controller.disk.holdsKeys(
-                cached.version, cached.table.getFirstKey(entry), cached.table.getLastKey(entry))) {
-          rate /= DISK_READS_PER_STORE_READ;
+        if (rate == 0) {
+          continue;
         }
-        if (rate > 0 && roles != null && !isServed(roles, cached.table, entry)) {
+        if (roles != null && !isServed(roles, cached.table, entry)) {
+          // The present holder answers from memory, so a copy on this reader's disk is no match.
           incomingRate += rate;
         } else {
-          servedRate += rate;
+          boolean isOnDisk =
+              controller.disk.holdsKeys(
+                  cached.version, cached.table.getFirstKey(entry), cached.table.getLastKey(entry));
+          servedRate += isOnDisk ? rate / DISK_READS_PER_STORE_READ : rate;
         }
       }
     }

@@ -2,13 +2,22 @@ package io.roost.cache.disk;
 
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.roost.cache.CacheSettings;
+import io.roost.cache.LoadProgress;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.ReadCost;
 import io.roost.cache.memory.PageArena;
+import io.roost.protocol.HostPort;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.LocalAssignment;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentRate;
 import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -67,6 +76,22 @@ final class DiskMissTest {
       assertThat(members[i]).isEqualTo(disk.getIds(version).contains(ids[i]));
     }
     assertThat(disk.storeReadBytes.get()).isBetween(1L, MIB);
+  }
+
+  @Test
+  void pagesOnDiskCountAsMissingUntilTheyAreInMemoryIfAnotherReaderServesThem()
+      throws InterruptedException {
+    SegmentCache cache = startCache(8 * MIB);
+    Placement target = disk.assignment.getAssignment().target();
+    var holder = new Member("holder", new HostPort("127.0.0.1", 99));
+    Placement serving = Assignment.createDefault(List.of(holder), 0).serving();
+    cache.setAssignment(
+        new LocalAssignment(new Assignment(1, serving, target, 0), target.topology().getMember(0)));
+    var _ = cache.applyRates(List.of(new SegmentRate("large", 1000, 1000, 100)), _ -> version);
+
+    LoadProgress progress = runUntilDone(cache.measureProgress("large"));
+
+    assertThat(progress.missingIncomingRate()).isCloseTo(1000, withinPercentage(1));
   }
 
   private SegmentCache startCache(long diskBytes) {
