@@ -1,0 +1,55 @@
+# A reader's heap under the peak workload
+
+**Problem.** a37d18da failed 96% of the checks at `peak-local`, and collapsed at 40% of the rate at `peak` ([the table]()).
+In both, the collector's thread ran without a break while the event loops slept.
+
+Unless stated, figures are single runs of a third of `peak-local` on 12 cores of a busy VM: `--readers 3 --segments 67000 --tenants 133
+--id-count 109000000 --rate 63000 --campaigns 4 --publishes-per-hour 24000 --store-reads-per-reader 611`. The client, the disk fill and the planner
+changed between some of them, so only rows that say so isolate one change.
+
+## Roofline
+
+A reader gets 10,500 calls a second. An echo costs 21-39 µs on that VM, so the floor is 0.2-0.4 cores. A cached check needs no allocation,
+so the collector's floor is zero. Its real cost is (live objects x time to mark one) x (allocation rate / free heap).
+With 0.9-1.1 million objects a cycle took 250 ms. With 25 MB free and 80 MB/s allocated, a cycle must end within 310 ms, and under CPU
+contention it does not. Shenandoah then makes every allocating thread sleep 10 ms for each buffer, and an event loop's buffers are the smallest.
+
+## What was tried
+
+| Change | Evidence | Result |
+| --- | --- | --- |
+| Invalidate resolutions by segment (cf4ac528) | One generation covered the whole catalog. At 20 versions a second, a rarely used expression resolved all its operands again for nearly every check, under one lock: 16% of a cold reader's allocation. | All event-loop allocation of a warm reader is now 4-7% of the total. Kept. |
+| Seek a catalog row without restoring names (3c3eff70) | A name buffer for each lookup was 5.5% of the allocation | Kept. Not timed alone. |
+| CLOCK in the expression cache (82b716c5) | At `peak`, parsing was 17% of the allocation | Kept. Not timed alone. |
+| A heap of 56 MiB plus a ninth of the limit (7b49aadf) | At `peak`, 152 of 262 MiB were live | 510 MiB at 4 GiB, and the same 112 at 512 MiB. The cache falls from 86% to 80% of 4 GiB. |
+| Start a cycle at 30% free instead of 10% (c573d3ed) | A quiet reader started with 11 MB free. A fill that began then caused pauses of 44 and 315 ms. | Necessary, but spikes of 200-650 ms remained |
+| No pacing | | Stop-the-world cycles of 120-210 ms at each spike, and up to 1.1 s in a cold start on 9 cores. Rejected. |
+| Pace only after half of the free heap, two collector threads and huge pages (467a5ba1) | The pacer stalled event loops even in cycles that ended in time | Same build and seed, together: the worst 10 s fell from **532 to 8.1 ms**, the readers from 4.2 to 3.3 cores, and the cold start's failures from 366,000 to 167,000. The first run had a profiler attached. Huge pages alone took marking from 75 to 68 ms. |
+| Generational Shenandoah | One of three readers in one run at 20,000 checks/s | 0.23 cores of collection against 0.16. Rejected. |
+| G1 with a 5 ms target | The same run | 0.03 cores, but pauses of 7.3 ms at the median, several a second. Rejected. |
+| No class unloading and no code aging | One of three readers | Marking doubled, since it then scans the code cache. Rejected. |
+| A lower priority for C2, fills and scans | A cold start on 9 cores | 589,000 failures against 664,000, which is within the noise. Rejected. |
+| Prefetch all operands of a single check in short loops | A probe has about 12 dependent loads, and took 2.8 µs | Probe time relative to the reply's system call: 0.80 and 1.00 with it, 0.99 without, on three readers of one run. Rejected, and not committed: it was 30 lines that called `PageStore.probeAll` and discarded the result. |
+
+I did not try to shrink the live objects. No class has more than an eighth of them, and sharing the expressions' operands would save about 15%.
+A heap that follows the catalog's size would give small stores their 6% of cache back. It needs the collector to keep to a soft limit, which I did not test.
+
+## Handovers
+
+With that, every phase without a fault stayed under 10 ms. A rolling restart failed no check, but each handover gave 2-3 s with a p99 of 200-600 ms.
+
+**Wrong guess: the new process's code is cold.** Its event loops spent 2% of a core in the interpreter and about 10% in C1 code. The warm-up now
+has unions and large batches anyway.
+
+**One cause was the meaning of "warm".** A page on disk counted as a fiftieth of a miss, even beside a holder that has it in memory. Without that discount,
+and with a paced disk sweep, the worst 10 s of one restart fell from 401 to 73 ms, and the returning reader made 150 disk reads in its first second.
+
+**Another is open.** When the target changes, the two remaining readers evict 15% of their pages, and their disk reads rise from 300 to 2,500 a second until
+the switch. I suspect the standby share, and ranks that divide by the target's number of copies while the old placement still serves.
+
+## The cold start
+
+A first start at the full rate saturates the cores for 20-30 s. Of a reader's 2.9 cores, the compilers take 0.6, the event loops 0.5, collection 0.4,
+and the disk fill and store reads 0.9. C2 works without a break for the first minute, 60 s in all, and two thirds of that is for the cache and the
+evaluator, whose `MemorySegment` accesses inline deeply: it compiled `EliasFano.encodePage` 15 times, for 3 s. JDK 25 caches no machine code.
+With the whole `peak-local` on the 19 cores that a busy machine gave it, c573d3ed still failed 99% of the checks for 100 s.
