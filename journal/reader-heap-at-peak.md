@@ -1,6 +1,6 @@
 # A reader's heap under the peak workload
 
-**Problem.** a37d18da failed 96% of the checks at `peak-local`, and collapsed at 40% of the rate at `peak` ([the table]()).
+**Problem.** a37d18da failed 96% of the checks at `peak-local`, and collapsed at 40% of the rate at `peak` ([the table](peak-on-48-machines.md)).
 In both, the collector's thread ran without a break while the event loops slept.
 
 Unless stated, figures are single runs of a third of `peak-local` on 12 cores of a busy VM: `--readers 3 --segments 67000 --tenants 133
