@@ -1,5 +1,7 @@
 # Self-contained blocks on disk
 
+[Later changes](small-objects.md) replaced its index, its timeouts and the order of its fill.
+
 ## Problem
 
 The [first disk tier](disk-tier.md) kept stored bytes in one file for each range. Three things were wrong with it.
