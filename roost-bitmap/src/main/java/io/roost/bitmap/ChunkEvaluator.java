@@ -1,5 +1,6 @@
 package io.roost.bitmap;
 
+import org.jspecify.annotations.Nullable;
 import io.roost.bitmap.SetExpression.Condition;
 import io.roost.bitmap.SetExpression.Operand;
 import io.roost.bitmap.SetExpression.Operation;
@@ -19,20 +20,21 @@ import java.util.List;
 public final class ChunkEvaluator {
   private final BoundContainer[] containers;
   private final List<EvaluationNode.Scratch> scratchByDepth = new ArrayList<>();
-  private final ConditionNode.Candidates candidates;
+  private ConditionNode.@Nullable Candidates candidates;
   private final EvaluationNode root;
 
   /** Compiles {@code expression}, whose operand indexes must be below {@code operandCount}. */
   public ChunkEvaluator(SetExpression expression, int operandCount) {
     containers = new BoundContainer[operandCount];
     Arrays.setAll(containers, _ -> new BoundContainer());
-    candidates = new ConditionNode.Candidates(containers);
     root = compileNode(expression, 0);
   }
 
   /** Starts the chunk {@code key}. Only an expression with a {@link Condition} needs this call. */
   public void setKey(int key) {
-    candidates.startChunk(key);
+    if (candidates != null) {
+      candidates.startChunk(key);
+    }
   }
 
   /** Binds an operand to a chunk of the verified page at {@code pageOffset} in {@code memory}. */
@@ -101,7 +103,10 @@ public final class ChunkEvaluator {
         }
         yield new OperandNode(scratch, containers[index]);
       }
-      case Condition(var predicate) -> new ConditionNode(scratch, predicate, candidates);
+      case Condition(var predicate) -> {
+ candidates = candidates != null ? candidates : new ConditionNode.Candidates(containers);
+ yield new ConditionNode(scratch, predicate, candidates);
+}
       case Operation operation -> compileOperation(operation, scratch, depth + 1);
     };
   }

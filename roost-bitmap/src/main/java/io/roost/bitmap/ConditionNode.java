@@ -1,7 +1,8 @@
 package io.roost.bitmap;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A leaf that tests each id, so its cost follows the operands' ids and not the chunk's 65,536.
@@ -10,10 +11,17 @@ import java.util.function.IntPredicate;
  * others, which cannot be in the result.
  */
 final class ConditionNode extends EvaluationNode {
+  /** From this many ids, testing the whole chunk in vectors beats testing each id. */
+  private static final int MIN_DENSE_COUNT = 4096;
+
+  private static final int[] OFFSETS =
+      IntStream.range(0, 2 * Chunks.WORD_COUNT).map(i -> i * Integer.SIZE).toArray();
+
   /** The current chunk's first id and the union of its operands, which is computed on demand. */
   static final class Candidates {
     private final BoundContainer[] containers;
-    private long[] words = {};
+    private final long[] words = new long[Chunks.WORD_COUNT];
+    private final int[] matches = new int[OFFSETS.length];
     private boolean isComputed;
     private int firstId;
 
@@ -28,7 +36,6 @@ final class ConditionNode extends EvaluationNode {
 
     private void copyWords(long[] target) {
       if (!isComputed) {
-        words = words.length == 0 ? new long[Chunks.WORD_COUNT] : words;
         Arrays.fill(words, 0);
         for (BoundContainer operand : containers) {
           if (operand.cardinality > 0) {
@@ -42,10 +49,10 @@ final class ConditionNode extends EvaluationNode {
     }
   }
 
-  private final IntPredicate predicate;
+  private final IntUnaryOperator predicate;
   private final Candidates candidates;
 
-  ConditionNode(Scratch scratch, IntPredicate predicate, Candidates candidates) {
+  ConditionNode(Scratch scratch, IntUnaryOperator predicate, Candidates candidates) {
     super(scratch);
     this.predicate = predicate;
     this.candidates = candidates;
@@ -80,23 +87,58 @@ final class ConditionNode extends EvaluationNode {
   @Override
   void filterWords(long[] target, boolean negated) {
     long negationMask = Kernels.getNegationMask(negated);
+    if (Chunks.countBits(target) >= MIN_DENSE_COUNT) {
+      int[] matches = matchAllIds();
+      for (int i = 0; i < Chunks.WORD_COUNT; i++) {
+        long word = Integer.toUnsignedLong(matches[2 * i]) | ((long) matches[2 * i + 1] << 32);
+        target[i] &= word ^ negationMask;
+      }
+      return;
+    }
     for (int i = 0; i < Chunks.WORD_COUNT; i++) {
       int firstId = candidates.firstId + i * Long.SIZE;
-      long accepted = 0;
+      long matches = 0;
       for (long word = target[i]; word != 0; word &= word - 1) {
         int bit = Long.numberOfTrailingZeros(word);
-        accepted |= (predicate.test(firstId + bit) ? 1L : 0L) << bit;
+        matches |= (long) predicate.applyAsInt(firstId + bit) << bit;
       }
-      target[i] &= accepted ^ negationMask;
+      target[i] &= matches ^ negationMask;
+    }
+  }
+
+  /** Returns the chunk's bitmap as ints. Each pass computes one bit of all, which vectorizes. */
+  private int[] matchAllIds() {
+    int[] matches = candidates.matches;
+    Arrays.fill(matches, 0);
+    for (int bit = 0; bit < Integer.SIZE; bit++) {
+      matchIds(predicate, candidates.firstId + bit, bit, matches);
+    }
+    return matches;
+  }
+
+  private static void matchIds(IntUnaryOperator predicate, int firstId, int bit, int[] matches) {
+    for (int i = 0; i < OFFSETS.length; i++) {
+      matches[i] |= predicate.applyAsInt(firstId + OFFSETS[i]) << bit;
     }
   }
 
   @Override
   int filterValues(char[] values, int count, boolean negated) {
+    int negation = negated ? 1 : 0;
     int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      values[keptCount] = values[i];
-      keptCount += predicate.test(candidates.firstId + values[i]) != negated ? 1 : 0;
+    for (int start = 0; start < count; start += OFFSETS.length) {
+      int length = Math.min(count - start, OFFSETS.length);
+      int[] matches = candidates.matches;
+      for (int i = 0; i < length; i++) {
+        matches[i] = candidates.firstId + values[start + i];
+      }
+      for (int i = 0; i < length; i++) {
+        matches[i] = predicate.applyAsInt(matches[i]) ^ negation;
+      }
+      for (int i = 0; i < length; i++) {
+        values[keptCount] = values[start + i];
+        keptCount += matches[i];
+      }
     }
     return keptCount;
   }

@@ -163,7 +163,7 @@ public final class Expression {
 
   private static byte evaluateNode(Node node, byte[] values, int id) {
     if (node instanceof BucketRange range) {
-      return range.contains(id) ? TRUE : FALSE;
+      return (byte) range.matchId(id);
     }
     return node instanceof Operand operand
         ? values[operand.segmentIndex()]

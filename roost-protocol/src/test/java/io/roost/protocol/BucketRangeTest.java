@@ -22,7 +22,7 @@ class BucketRangeTest {
   void computesTheDocumentedBucket(String salt, long id, int expected) {
     assertThat(
             IntStream.range(0, BucketRange.BUCKET_COUNT)
-                .filter(bucket -> BucketRange.create(salt, bucket, bucket).contains((int) id)))
+                .filter(bucket -> BucketRange.create(salt, bucket, bucket).matchId((int) id) == 1))
         .containsExactly(expected);
   }
 
@@ -34,15 +34,26 @@ class BucketRangeTest {
         IntStream.range(0, 8).mapToObj(salt -> BucketRange.create("test" + salt, 0, 999)).toList();
     for (int i = 0; i < tenths.size(); i++) {
       for (int j = 0; j <= i; j++) {
+        BucketRange first = tenths.get(i);
+        BucketRange second = tenths.get(j);
         long count =
             IntStream.range(0, idCount)
                 .map(index -> index * idStep)
-                .filter(tenths.get(i)::contains)
-                .filter(tenths.get(j)::contains)
+                .filter(id -> (first.matchId(id) & second.matchId(id)) == 1)
                 .count();
         double expected = idCount * (i == j ? 0.1 : 0.01);
         assertThat(Math.abs(count - expected)).isLessThan(4 * Math.sqrt(expected));
       }
+    }
+  }
+
+  @Test
+  void comparesAllUnsignedHashesWithItsBounds() {
+    assertThat(BucketRange.create("x", 0, 9999).getShare()).isEqualTo(1);
+    for (int id = 0; id < 1000; id++) {
+      assertThat(BucketRange.create("x", 0, 9999).matchId(id)).isEqualTo(1);
+      int lowerMatch = BucketRange.create("x", 0, 9 * id).matchId(id);
+      assertThat(BucketRange.create("x", 9 * id + 1, 9999).matchId(id)).isEqualTo(1 - lowerMatch);
     }
   }
 

@@ -12,7 +12,7 @@ public final class SetExpressions {
   public static SetExpression convertNode(Expression.Node node) {
     return switch (node) {
       case Expression.Operand(int index) -> new SetExpression.Operand(index);
-      case BucketRange range -> new SetExpression.Condition(range::contains);
+      case BucketRange range -> new SetExpression.Condition(range::matchId);
       case Expression.Operation(var operator, var operands) ->
           new SetExpression.Operation(
               SetOperator.valueOf(operator.name()),

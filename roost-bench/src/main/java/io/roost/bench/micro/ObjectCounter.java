@@ -35,6 +35,7 @@ final class ObjectCounter {
     }
     long count = 0;
     for (int key = 0; key < Chunks.KEY_COUNT; ) {
+      evaluator.setKey(key);
       for (int i = 0; i < cursors.length; i++) {
         Cursor cursor = cursors[i];
         if (cursor.key == key) {

@@ -147,7 +147,7 @@ final class CellProber {
       long trueRows = 0;
       for (long rows = missingRows; rows != 0; rows &= rows - 1) {
         int bit = Long.numberOfTrailingZeros(rows);
-        trueRows |= (range.contains(ids[idOffset + word * Long.SIZE + bit]) ? 1L : 0L) << bit;
+        trueRows |= (long) range.matchId(ids[idOffset + word * Long.SIZE + bit]) << bit;
       }
       cells.setCells(operandIndex, word, missingRows, trueRows);
     }
