@@ -12,7 +12,7 @@ import java.util.function.IntUnaryOperator;
  */
 final class ConditionNode extends EvaluationNode {
   /** From this many ids, testing the whole chunk in vectors beats testing each id. */
-  private static final int MIN_DENSE_COUNT = 4096;
+  private static final int MIN_DENSE_COUNT = 2048;
 
   private static final int[] OFFSETS =
       IntStream.range(0, 2 * Chunks.WORD_COUNT).map(i -> i * Integer.SIZE).toArray();

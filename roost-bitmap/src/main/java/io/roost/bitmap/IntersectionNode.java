@@ -11,6 +11,9 @@ import java.util.stream.Stream;
  * an id is a filter. A sparse source is filtered as a list of values, any other as bitmap words.
  */
 final class IntersectionNode extends EvaluationNode {
+  /** Searching a larger array for each value is faster than visiting all of it. */
+  private static final int MAX_ARRAY_RATIO = 24;
+
   /** The included nodes, then the excluded ones. */
   private final EvaluationNode[] children;
 
@@ -68,7 +71,7 @@ final class IntersectionNode extends EvaluationNode {
       int commonCount = PairCounts.countIntersection(source, filter, scratch.getValues());
       return isNegated(1) ? source.countValues() - commonCount : commonCount;
     }
-    if (isSparse()) {
+    if (isSparse() && !excludesManyArrays()) {
       return writeValues(scratch.getValues());
     }
     collectBitmaps();
@@ -103,6 +106,20 @@ final class IntersectionNode extends EvaluationNode {
         getNode(step).filterWords(target, isNegated(step));
       }
     }
+  }
+
+  /**
+   * Returns whether all filters are excluded arrays of about the source's size. They remove few
+   * values, so clearing their bits beats one pass over the values for each.
+   */
+  private boolean excludesManyArrays() {
+    int maxFilterCardinality = MAX_ARRAY_RATIO * maxCardinality;
+    for (int step = 1; step < stepCount; step++) {
+      if (!isNegated(step) || !getNode(step).isSparse() || getNode(step).maxCardinality > maxFilterCardinality) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void collectBitmaps() {

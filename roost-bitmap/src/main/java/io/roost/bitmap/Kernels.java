@@ -63,6 +63,19 @@ final class Kernels {
     return keptCount;
   }
 
+  static int filterValuesBySubset(
+      char[] values, int count, char[] subset, int subsetCount, boolean negated) {
+    int negation = negated ? 1 : 0;
+    int keptCount = 0;
+    for (int i = 0, j = 0; i < count; i++) {
+      int match = (((values[i] ^ subset[j]) - 1) & (j - subsetCount)) >>> 31;
+      values[keptCount] = values[i];
+      keptCount += match ^ negation;
+      j += match;
+    }
+    return keptCount;
+  }
+
   static int filterValuesByBitmap(
       char[] values, int count, BoundContainer bitmap, boolean negated) {
     MemorySegment memory = bitmap.memory;

@@ -6,6 +6,7 @@ import java.util.List;
 final class UnionNode extends EvaluationNode {
   private final EvaluationNode[] children;
   private final boolean exclusive;
+  private final boolean hasCondition;
 
   /** The children that contribute to the current chunk. */
   private final EvaluationNode[] active;
@@ -18,6 +19,7 @@ final class UnionNode extends EvaluationNode {
     this.children = children.toArray(EvaluationNode[]::new);
     this.active = this.children.clone();
     this.exclusive = exclusive;
+    this.hasCondition = children.stream().anyMatch(ConditionNode.class::isInstance);
     this.complements = new BitmapIntersection(children.size());
   }
 
@@ -84,6 +86,21 @@ final class UnionNode extends EvaluationNode {
         active[i].addTo(target);
       }
     }
+  }
+
+  /** Filters by each child in turn if one is a condition, which then tests only these values. */
+  @Override
+  int filterValues(char[] values, int count, boolean negated) {
+    if (exclusive || !hasCondition) {
+      return super.filterValues(values, count, negated);
+    }
+    char[] absentValues = scratch.getValues();
+    System.arraycopy(values, 0, absentValues, 0, count);
+    int absentCount = count;
+    for (int i = 0; i < activeCount && absentCount > 0; i++) {
+      absentCount = active[i].filterValues(absentValues, absentCount, true);
+    }
+    return Kernels.filterValuesBySubset(values, count, absentValues, absentCount, !negated);
   }
 
   /** Gathers the complements of an OR's bitmap containers. XOR has no such form. */
