@@ -127,33 +127,46 @@ public final class EliasFano {
   /** Writes the stored page whose Elias-Fano form is in the buffer. */
   void decodePage(int firstKey, int cardinality, MemorySegment destination) {
     Layout layout = Layout.decodeHeader(words[0]);
-    int lowBitCount = layout.lowBitCount;
-    for (int wordIndex = 0, i = 0; i < cardinality; wordIndex++) {
-      for (long word = words[layout.upperOffset + wordIndex]; word != 0; word &= word - 1, i++) {
-        long bucket = (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word) - i;
-        int lowIndex = layout.lowOffset + ((i * lowBitCount) >>> 6);
-        values[i] =
-            (int)
-                ((bucket << lowBitCount)
-                    | extractBits(
-                        words[lowIndex], words[lowIndex + 1], i * lowBitCount, lowBitCount));
+    // Scans of cached sparse pages spend most of their time here. Short loops keep to registers.
+    decodeBuckets(words, layout.upperOffset, values, cardinality);
+    appendLowBits(words, layout.lowOffset, layout.lowBitCount, values, cardinality);
+    if (layout.keyCount == 0) {
+      for (int i = 0; i < cardinality; i++) {
+        values[i] += firstKey << 16;
       }
-    }
-    for (int i = 0; i < cardinality; i++) {
-      values[i] =
-          layout.keyCount == 0
-              ? values[i] + (firstKey << 16)
-              : (getKey(buffer, 0, values[i] >>> 16) << 16) | (char) values[i];
+    } else {
+      for (int i = 0; i < cardinality; i++) {
+        values[i] = (getKey(buffer, 0, values[i] >>> 16) << 16) | (char) values[i];
+      }
     }
     var _ = Page.encode(values, cardinality, destination);
   }
 
-  static int getKey(MemorySegment memory, long address, int chunk) {
-    return memory.get(FIELD, address + Long.BYTES + (long) chunk * Character.BYTES);
+  private static void decodeBuckets(long[] words, int upperOffset, int[] values, int count) {
+    for (int wordIndex = 0, start = 0; start < count; wordIndex++) {
+      long word = words[upperOffset + wordIndex];
+      int end = start + Long.bitCount(word);
+      for (int i = start; i < end; i++, word &= word - 1) {
+        values[i] = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word) - i;
+      }
+      start = end;
+    }
   }
 
-  private static long extractBits(long word, long nextWord, int position, int bitCount) {
-    return ((word >>> position) | (nextWord << 1 << ~position)) & ((1L << bitCount) - 1);
+  private static void appendLowBits(long[] words, int lowOffset, int bitCount, int[] values, int count) {
+    int groupSize = Long.SIZE / Math.max(1, bitCount);
+    long mask = (1L << bitCount) - 1;
+    for (int start = 0; start < count; start += groupSize) {
+      int position = lowOffset * Long.SIZE + start * bitCount;
+      long bits = (words[position >>> 6] >>> position) | (words[(position >>> 6) + 1] << 1 << ~position);
+      for (int i = start; i < Math.min(count, start + groupSize); i++, bits >>>= bitCount) {
+        values[i] = (int) (((long) values[i] << bitCount) | (bits & mask));
+      }
+    }
+  }
+
+  static int getKey(MemorySegment memory, long address, int chunk) {
+    return memory.get(FIELD, address + Long.BYTES + (long) chunk * Character.BYTES);
   }
 
   static int getSampleOffset(int keyCount) {
