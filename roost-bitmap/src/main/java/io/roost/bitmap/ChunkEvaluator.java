@@ -1,6 +1,5 @@
 package io.roost.bitmap;
 
-import org.jspecify.annotations.Nullable;
 import io.roost.bitmap.SetExpression.Condition;
 import io.roost.bitmap.SetExpression.Operand;
 import io.roost.bitmap.SetExpression.Operation;
@@ -9,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a whole expression one chunk at a time, reading its operands in place.
@@ -104,9 +104,9 @@ public final class ChunkEvaluator {
         yield new OperandNode(scratch, containers[index]);
       }
       case Condition(var predicate) -> {
- candidates = candidates != null ? candidates : new ConditionNode.Candidates(containers);
- yield new ConditionNode(scratch, predicate, candidates);
-}
+        candidates = candidates != null ? candidates : new ConditionNode.Candidates(containers);
+        yield new ConditionNode(scratch, predicate, candidates);
+      }
       case Operation operation -> compileOperation(operation, scratch, depth + 1);
     };
   }

@@ -1,8 +1,8 @@
 package io.roost.bitmap;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A leaf that tests each id, so its cost follows the operands' ids and not the chunk's 65,536.

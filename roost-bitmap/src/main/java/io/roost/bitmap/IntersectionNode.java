@@ -115,7 +115,9 @@ final class IntersectionNode extends EvaluationNode {
   private boolean excludesManyArrays() {
     int maxFilterCardinality = MAX_ARRAY_RATIO * maxCardinality;
     for (int step = 1; step < stepCount; step++) {
-      if (!isNegated(step) || !getNode(step).isSparse() || getNode(step).maxCardinality > maxFilterCardinality) {
+      if (!isNegated(step)
+          || !getNode(step).isSparse()
+          || getNode(step).maxCardinality > maxFilterCardinality) {
         return false;
       }
     }

@@ -8,7 +8,10 @@ public sealed interface SetExpression {
   /** The operand {@code index}, which may appear several times in one expression. */
   record Operand(int index) implements SetExpression {}
 
-  /** The ids that {@code predicate} maps to 1 and not to 0. The result must be a subset of the operands' union. */
+  /**
+   * The ids that {@code predicate} maps to 1 and not to 0. The result must be a subset of the
+   * operands' union.
+   */
   record Condition(IntUnaryOperator predicate) implements SetExpression {}
 
   /** An operator applied to at least one subexpression. */

@@ -27,7 +27,12 @@ public record BucketRange(int key0, int key1, int key2, int key3, int minHash, i
       var keys =
           ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(salt.getBytes(US_ASCII)));
       return new BucketRange(
-          keys.getInt(), keys.getInt(), keys.getInt(), keys.getInt(), getMinHash(first), getMinHash(last + 1) - 1);
+          keys.getInt(),
+          keys.getInt(),
+          keys.getInt(),
+          keys.getInt(),
+          getMinHash(first),
+          getMinHash(last + 1) - 1);
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }

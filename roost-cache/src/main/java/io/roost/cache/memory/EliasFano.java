@@ -153,12 +153,14 @@ public final class EliasFano {
     }
   }
 
-  private static void appendLowBits(long[] words, int lowOffset, int bitCount, int[] values, int count) {
+  private static void appendLowBits(
+      long[] words, int lowOffset, int bitCount, int[] values, int count) {
     int groupSize = Long.SIZE / Math.max(1, bitCount);
     long mask = (1L << bitCount) - 1;
     for (int start = 0; start < count; start += groupSize) {
       int position = lowOffset * Long.SIZE + start * bitCount;
-      long bits = (words[position >>> 6] >>> position) | (words[(position >>> 6) + 1] << 1 << ~position);
+      long bits =
+          (words[position >>> 6] >>> position) | (words[(position >>> 6) + 1] << 1 << ~position);
       for (int i = start; i < Math.min(count, start + groupSize); i++, bits >>>= bitCount) {
         values[i] = (int) (((long) values[i] << bitCount) | (bits & mask));
       }
