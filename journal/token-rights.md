@@ -50,5 +50,7 @@ HTTP's median is 7% higher, although it runs the same check. Two restricted toke
 | `GET .../version?load_id=` writes that load's start version | Reading | Needs `add` |
 | An addition with `base=0` revived a deleted opt-out list with one id, so checks passed instead of failing | The test | Needs `write` |
 | So did the tombstone's number as the base, after the fix for 0 | The test | Any `base` needs `write` |
+| `admin` alone, as in the readers' token, deleted any segment by setting `expire_after_seconds=1` | Review | An earlier expiry needs `write` |
+| Only the leader checked that a forwarded `remove` event had `write`, and its token file may differ | Review | The forwarder checks too |
 
 The cardinality in a load's response still tells a token with only `add` whether the id was present. Clients parse that field, so it stays.

@@ -46,9 +46,7 @@ final class SegmentExpirer {
   boolean expireSegment(Pointer pointer, RetentionClock clock, boolean isDryRun) {
     String segment = pointer.segment();
     SegmentPolicy policy = pointer.policy();
-    if (policy.expireAfter().isZero()
-        || policy.maxRemovedShare() < 1
-        || pointer.getData() == null) {
+    if (!policy.expiresSegment() || pointer.getData() == null) {
       deadlines.remove(segment);
       return false;
     }

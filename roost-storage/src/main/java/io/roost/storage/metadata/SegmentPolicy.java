@@ -86,6 +86,17 @@ public record SegmentPolicy(
     }
   }
 
+  /** Returns whether a collection deletes the segment after {@code expireAfter}. */
+  public boolean expiresSegment() {
+    return !expireAfter.isZero() && maxRemovedShare == 1;
+  }
+
+  /** Returns whether this policy deletes a segment at an age at which {@code other} keeps it. */
+  public boolean expiresBefore(SegmentPolicy other) {
+    return expiresSegment()
+        && (!other.expiresSegment() || expireAfter.compareTo(other.expireAfter) < 0);
+  }
+
   /** Returns how many of a version's {@code cardinality} ids its successor may remove. */
   public long getMaxRemovedCount(long cardinality) {
     // Decimal arithmetic: in binary floating point, 0.29 * 100 is below 29.

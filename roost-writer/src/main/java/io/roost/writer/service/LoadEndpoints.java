@@ -6,7 +6,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
-import io.roost.protocol.Right;
 import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
@@ -149,10 +148,7 @@ final class LoadEndpoints {
 
   /** Events are idempotent and ordered by their times, so they need no precondition. */
   Map<String, ?> publishEvents(SegmentRequest request) {
-    var body = new EventsBody(request.readJsonBody(EventsBody.MAX_LENGTH));
-    if (body.hasRemoval()) {
-      request.checkRight(Right.WRITE);
-    }
+    EventsBody body = request.readEvents();
     // Whether a removal empties the segment depends on the order of delivery.
     LoadOptions options = parseOptions(request, false).withAllowEmpty(true);
     long startNanos = System.nanoTime();

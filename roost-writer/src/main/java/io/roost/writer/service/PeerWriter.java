@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class PeerWriter implements AutoCloseable {
           "Content-Range",
           HttpResponses.STORE_ID_HEADER,
           HttpResponses.STORE_FINGERPRINT_HEADER);
+
+  /** The client rewrites any other URI, and so the load id that is a digest of it. */
+  private static final Pattern UNCHANGED_URI = Pattern.compile("[!-~&&[^#]]*");
 
   /** With these the peer has not started the load, for a reason that this writer may not have. */
   private static final List<Integer> REFUSAL_STATUSES = List.of(401, 403, 429);
@@ -76,9 +80,11 @@ final class PeerWriter implements AutoCloseable {
   /** Returns the peer's final response, or empty if it has not started the load. */
   Optional<FullHttpResponse> forwardRequest(SegmentRequest request, byte[] body)
       throws UnknownOutcomeException {
-    if (request.caller().getInterruption().isDone()) {
+    if (request.caller().getInterruption().isDone()
+        || !UNCHANGED_URI.matcher(request.head().uri()).matches()) {
       return Optional.empty();
     }
+    request.checkBodyRights(body); // The peer's token file may allow more.
     HttpRequest.Builder builder = HttpRequest.newBuilder();
     try {
       builder

@@ -12,6 +12,7 @@ import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -245,8 +246,12 @@ final class SegmentEndpoints {
             Preconditions.getPolicyRevision(request),
             policy -> {
               request.caller().checkConnection();
-              return policy.withChanges(
-                  share, retention, usesEventTime, updateRetention, expireAfter);
+              SegmentPolicy next =
+                  policy.withChanges(share, retention, usesEventTime, updateRetention, expireAfter);
+              if (next.expiresBefore(policy)) {
+                request.checkRight(Right.WRITE); // An expiry is a deletion.
+              }
+              return next;
             })
         .getFields(request.segment());
   }

@@ -9,6 +9,7 @@ import io.roost.protocol.Principal;
 import io.roost.protocol.Right;
 import io.roost.server.QueryParameters;
 import io.roost.writer.EventTimes;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -61,6 +62,22 @@ record SegmentRequest(
     if (getFlag("override_policy")) {
       checkRight(Right.ADMIN);
     }
+  }
+
+  /** Completes {@link #checkRights} for a forwardable request whose body is {@code content}. */
+  void checkBodyRights(byte[] content) {
+    if (route.kind() == Route.Kind.EVENTS && !principal.hasRight(Right.WRITE, segment)) {
+      var _ = withBody(new ByteArrayInputStream(content)).readEvents();
+    }
+  }
+
+  /** Throws {@code permission_denied} for a removal unless the token allows it. */
+  EventsBody readEvents() {
+    var events = new EventsBody(readJsonBody(EventsBody.MAX_LENGTH));
+    if (events.hasRemoval()) {
+      checkRight(Right.WRITE);
+    }
+    return events;
   }
 
   void checkRight(Right right) {

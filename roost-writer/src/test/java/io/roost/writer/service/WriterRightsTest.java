@@ -73,6 +73,7 @@ class WriterRightsTest {
       read GET SEGMENT/history?id=1
       read|add|write|admin GET SEGMENT/policy
       admin PATCH SEGMENT/policy?revision=0&max_removed_share=1
+      write,admin PATCH SEGMENT/policy?revision=0&expire_after_seconds=86400
       """;
 
   private final ObjectStore backend = new InMemoryObjectStore();
@@ -185,6 +186,32 @@ class WriterRightsTest {
           .map(query -> sendRequest("token-add", "PUT", target + query, "7").join().statusCode())
           .allMatch(status -> status >= 400);
       assertThat(publisher.readPointer(segment).getData()).isNull();
+    }
+  }
+
+  /** The readers' token has {@code admin=*}, and must not delete a segment by its expiry. */
+  @Test
+  void onlyWriteAdvancesAnExpiry() {
+    createSegment("t.a", false);
+    String rows =
+        """
+        403 token-admin expire_after_seconds=9000
+        200 token-admin expire_after_seconds=9000&max_removed_share=0
+        403 token-admin max_removed_share=1
+        200 token-write-admin max_removed_share=1
+        403 token-admin expire_after_seconds=8999
+        200 token-admin retention_seconds=3600
+        200 token-admin expire_after_seconds=9001
+        200 token-admin expire_after_seconds=0
+        """;
+    for (String row : rows.lines().toList()) {
+      String[] fields = row.split(" ", -1);
+      String target =
+          "/v1/segments/t.a/policy?revision=%d&%s"
+              .formatted(publisher.readPolicy("t.a").revision(), fields[2]);
+      assertThat(sendRequest(fields[1], "PATCH", target, "").join().statusCode())
+          .as(row)
+          .isEqualTo(Integer.parseInt(fields[0]));
     }
   }
 
