@@ -35,3 +35,4 @@ retry on two readers at once, and both multiply the requests to a store that is 
 ## Later
 
 1deeb879 deleted `SlowPeerDetector` in favour of deadlines and hedged fills. That is a regression for this fault: a check that is forwarded to a reader whose data reads hang takes about 5 s instead of 0.4-1 s.
+[A flag in that reader's replies](stalled-store-reads.md) has ended the regression.

@@ -33,7 +33,7 @@ Never bypassing (1f57a65f) gave 2.3-9.2 reads and 421,000-537,000 failed checks 
 Counts were a wrong guess: a segment that they use was read once, and one that they do not use six times. Not examined: hedged store reads, and a loader's reads that bridge cached pages.
 
 `SlowPeerDetector` is gone. A FILL request is a `HedgedCall`, and leaves a silent loader after 2 s. One reader with slow data reads now costs its peers' fills 2 s, where the detector took 0.4-1 s.
-A forwarded check first waits 3 s for that reader's store timeout, so it can miss a deadline of 5 s.
+A forwarded check first waits 3 s for that reader's store timeout, so it can miss a deadline of 5 s. [That is fixed](stalled-store-reads.md).
 
 ## Ready at once, or only when warm
 

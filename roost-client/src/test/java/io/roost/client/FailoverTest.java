@@ -97,6 +97,24 @@ class FailoverTest {
   }
 
   @Test
+  void sendsACheckThatWaitsBehindUnansweredFrames() {
+    try (var reader = new FakeReader("reader-2");
+        var direct = reader.createClientBuilder().setCheckTimeout(Duration.ofMinutes(5)).connect()) {
+      reader.fault = Fault.PAUSED;
+      for (int i = 0; i < 20; i++) {
+        var unused = direct.containsEachAsync("a", i, i);
+      }
+      String longExpression = "a" + " ".repeat(50_000);
+      var unused = direct.containsAsync(longExpression, 0);
+      while (reader.ignoredByteCount.get() < longExpression.length()) {
+        Thread.onSpinWait();
+      }
+
+      assertThat(reader.connectionCount).hasValue(1);
+    }
+  }
+
+  @Test
   void answersMoreChecksThanTheWindowsHold() {
     try (var direct =
         owner.createClientBuilder().setCheckTimeout(Duration.ofMinutes(1)).connect()) {
