@@ -71,3 +71,32 @@ At 16 times, cold checks got 1,803 reads/s before the heap's overflow shortened 
 
 **Open.** Five seconds after the overload, checks and batches had their normal medians. Counts did not: the clients' waiting counts, whose timeout is 60 s, kept the reader saturated.
 Cached counts of a few microseconds fell from 2,383 to 1,520 a second between 4 and 32 callers, at load average 69; the cause was not found. A RESP miss is still refused through a dependent stage, with a stack trace.
+
+## Later
+
+**Counts after an overload.** The backlog is work that callers still wait for, so only its order can change.
+
+| Option | Verdict |
+| --- | --- |
+| Fail a refused count after the check timeout | A burst of counts that succeeds today would fail. |
+| Admit retries only to a short queue | A caller in a closed loop that is refused once would starve until its timeout. |
+| A second client number for retries | They would get half of the capacity, and by my estimate 1.6 attempts a request at 1.2 times the capacity. |
+| **One client number for all repeated scans, with an eighth of a share** | Chosen. It needs no new field, and older readers give it a whole share. |
+
+One two-core reader of 512 MiB on an idle VM, four open-loop clients, and a light client on a core of its own. Three alternating runs, with every answer verified and no cached check failed.
+The second build also has 30 minutes of other changes.
+
+| | Before | After |
+| --- | --- | --- |
+| Cold counts at half the capacity, 5-13 s after 16 times: p50 in ms. Normal is 110. | 1,999, 1,933, 1,974 | 187, 191, 181 |
+| Their p99. Normal is 150-195. | Unanswered | 253, 245, 220 |
+| Counts/s at 2, 5 and 16 times | 36-40, 38-40, 39-43 | 35-41, 34-42, 34-42 |
+| Attempts a count at 2 times | 1.23-1.24 | 1.14-1.15 |
+| The light client's p99 in ms, beside 16 times the cold checks | 20, 45, 9.4 | 36, 11, 5.2 |
+
+The last row depends on the run and not on the build: the third pair had the quietest host. At 56,000 refused checks a second the event loops take 0.6 cores, and with the store reads,
+the cache thread and the compiler about 1.6 of the two are busy. I did not change that, and did not find which thread delays the light client.
+
+**Counts of two chunks** peaked at 7,000-12,000 a second, and fell to 3,800-10,000 at 40,000 offered. The collector took 0.45 of the two cores, because each count allocated 77 KB, of which 60% were
+buffers that it never used. A scan that was preempted also slept for 4 ms while it held the only CPU permit, since the refusals had made the reader saturated. Buffers are now allocated on first use, and only scans of over 2 ms pause.
+Refusing 30,000 unmerged frames a second still takes about a quarter of the two cores, so 90% of the peak would need clients that hold back their first attempts.

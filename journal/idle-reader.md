@@ -36,3 +36,9 @@ Side by side, the whole process took 5.2, 4.7 and 3.0% against 11.3, 10.7 and 6.
 | Sample slowly whenever no request has arrived | A compilation or a catalog snapshot allocates without one, and the limit is a promise. |
 | A longer interval for Shenandoah, and no pacer | At most 0.6 points. A burst after idleness would start its collection late, which needs a latency measurement on idle cores. |
 | Fewer polls | They are the 2 s freshness bound. |
+
+## On idle cores
+
+A lone reader with its ahead-of-time cache, 40-65 s after it was ready, took 8.1-9.4% of a core in six runs on an idle VM. In percent of a core: the compilers 2.7-3.4, the fleet's
+state machines and their store requests 0.7-0.9, Shenandoah's control thread and the JVM's periodic task 0.7-0.8, and the memory monitor and the cache's maintenance 0.2-0.3. About 3.5 were
+in short-lived or smaller threads, which I did not attribute. The JVM's two timers alone nearly use the target, so it cannot be met without other collector options. Nothing was changed.

@@ -44,3 +44,14 @@ At 1,500 checks/s a check cost the reader 1.8-2.1 times Valkey's CPU time, where
 fewer clock readings changed that by less than the noise.
 
 **Left.** Of the client's time, the kernel takes 27% for wake-ups and writes, and the shared stack 15%. One stack per calling thread would remove most of the latter.
+
+## Later: merging behind a queue of frames
+
+On idle cores a check cost the reader 471 ns, against 199 in a batch, because the client's event loop sent a frame for every few ids. Now, while 8 frames of a connection await their
+response, new checks stay on the stack until the next input or the timer's next tick. The stack is then not empty, so no caller wakes the event loop either.
+A lower threshold would merge more, but would delay a few blocking callers on a link of 1 ms by up to a round trip; it was not measured.
+
+| Three busy cores for all processes, one run of 500 million ids each | Million checks/s | Valkey | Reader, ns a check |
+| --- | ---: | ---: | ---: |
+| Before | 2.19 | 0.29 | 323 |
+| After | 3.29 | 0.32 | 228 |

@@ -99,7 +99,8 @@ class FailoverTest {
   @Test
   void sendsACheckThatWaitsBehindUnansweredFrames() {
     try (var reader = new FakeReader("reader-2");
-        var direct = reader.createClientBuilder().setCheckTimeout(Duration.ofMinutes(5)).connect()) {
+        var direct =
+            reader.createClientBuilder().setCheckTimeout(Duration.ofMinutes(5)).connect()) {
       reader.fault = Fault.PAUSED;
       for (int i = 0; i < 20; i++) {
         var unused = direct.containsEachAsync("a", i, i);

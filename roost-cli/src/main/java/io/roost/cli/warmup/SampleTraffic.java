@@ -1,6 +1,5 @@
 package io.roost.cli.warmup;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.roost.client.RoostClient;
@@ -12,6 +11,7 @@ import java.io.InputStreamReader;
 import java.net.Proxy;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
