@@ -45,3 +45,4 @@ The wrong guess was that the JIT would turn `condition ? 1 : 0` into a condition
 second id. From 2,048 ids a chunk is hashed whole, one bit of every 32-bit word in each pass, which needs no packing of lanes into bits.
 
 In a reader, a sparse page must first be [decoded](count-kernels.md#whole-counts-of-cached-sparse-sets), which costs more than the hash.
+So the target is met for bitmaps and missed for sparse sets; see [the figures](../docs/benchmarks.md#buckets-and-memberships).

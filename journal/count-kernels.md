@@ -107,6 +107,31 @@ two arrays per chunk, at load 40. The best of 12 runs, in ms for 2^32 ids:
 
 None wins everywhere. The remaining gap needs vector comparisons of the two arrays, and so the incubating Vector API.
 
+## Whole counts of cached sparse sets
+
+The kernels were timed for AND, OR, XOR, EXCLUDING and `a AND (b OR ...)`, with 2 to 32 operands, on two cores of a busy VM. The best of seven rounds:
+
+| Operands | 0.002% | 0.02% | 0.2% | 1% | 5% | Runs | 30% |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| ns per stored byte, OR of 8 | 6.1 | 1.8 | 0.45 | 0.37 | 0.37 | 3.7 | 0.09 |
+| The worst shape | 6.6 | 3.7 | 0.93 | 0.73 | 0.64 | 4.5 | 0.10 |
+
+DRAM allows 0.035. Scalar code needs about two cycles to set a value's bit, or 0.27 ns a byte, so arrays from 0.2% are near that second roofline. Sparser ones
+pay about 50 ns for each container.
+
+The wrong guess was that the kernels decide a count. In a reader they take under a quarter of its time: a cached sparse page is in Elias-Fano form, and the scan
+decodes it and encodes the stored page again, for about 4 ns an id against the kernels' 0.8.
+
+| Change, each by itself | Before | After | Kept |
+| --- | ---: | ---: | --- |
+| Clear the bits of many excluded arrays, in place of one pass over the source for each: 8 operands at 1%, ns a byte | 0.77 | 0.45 | Yes |
+| Look a sparse source up in each bitmap of a union, in place of building it: 1%, ns an id | 4.2 | 9.6 | No: scattered DRAM reads lose to a stream |
+| Decode the upper and the low bits in separate loops: ns an id at 1% and 7% | 3.9, 4.1 | 3.6, 4.7 | Only with the next |
+| Also take the low bits of several ids from one word | 3.9, 4.1 | 3.3, 3.3 | Yes |
+| Find a chunk's end in strides of 32 ids | 3.3, 3.3 | 4.1, 3.6 | No |
+
+What stands in the way: half of the decoding rebuilds a page that the scan takes apart at once. Binding the decoded values to the evaluator directly would remove that half.
+
 ## Real sets
 
 `bin/jmh RealDataBenchmark`, commit 9677089, load about 6. Each archive has 200 sets.
