@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * for that thread, so a disk that hangs only stops the fill.
  */
 final class DiskFiller {
-  /** Unused write budget accumulates for this long, so that a new version loads at full speed. */
-  private static final Duration MAX_BURST = Duration.ofSeconds(2);
 
   /** How often the files are checked, and opened again after a failure. */
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
@@ -48,18 +46,6 @@ final class DiskFiller {
 
   /** A crash loses what was written in this time. */
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
-
-  /** No read starts for this long after the store or a peer has refused one. */
-  private static final Duration REFUSAL_PAUSE = Duration.ofMillis(100);
-
-  /**
-   * Standby copies without checks get this fraction of the write rate, and each read of them counts
-   * as at least {@link #MIN_STANDBY_READ_BLOCKS}. At full speed they took 0.4 cores from the
-   * checks.
-   */
-  private static final int STANDBY_RATE_DIVISOR = 2;
-
-  private static final int MIN_STANDBY_READ_BLOCKS = 32;
 
   /** New versions and finished reads wait for at most this many steps. */
   private static final int MAX_STEPS_IN_A_ROW = 32;
@@ -90,7 +76,7 @@ final class DiskFiller {
   private final PageSource source;
   private final FillEnvironment environment;
   private final LongSupplier nanoClock;
-  private final double nanosPerBlock;
+  private final WriteBudget budget;
   private final Queue<SegmentEvent> segmentEvents = new ArrayBlockingQueue<>(4096);
   private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
   private final Semaphore wakeUps = new Semaphore(0);
@@ -103,12 +89,6 @@ final class DiskFiller {
 
   private long refreshNanos;
   private long saveNanos;
-
-  /** The time at which the write budget covers all reads started so far. */
-  private long budgetNanos;
-
-  /** As {@link #budgetNanos}, for what ranks below all replicas. */
-  private long standbyBudgetNanos;
 
   private volatile int backlogCount = 1;
   private volatile boolean isStopping;
@@ -128,11 +108,9 @@ final class DiskFiller {
     writer = new BlockWriter(store);
     reader = new RangeReader(store);
     writeThrough = new WriteThrough(this, wakeUps::release);
-    nanosPerBlock = 1e9 * DiskBlock.LENGTH / (double) settings.writeBytesPerSecond();
-    budgetNanos = nanoClock.getAsLong();
-    standbyBudgetNanos = budgetNanos;
-    refreshNanos = budgetNanos;
-    saveNanos = budgetNanos;
+    budget = new WriteBudget(settings.writeBytesPerSecond(), nanoClock);
+    refreshNanos = nanoClock.getAsLong();
+    saveNanos = refreshNanos;
   }
 
   /** Reports a new version, a deletion or a higher rate. Thread-safe. */
@@ -224,20 +202,7 @@ final class DiskFiller {
     if (!tryFreeSpace(length, rank)) {
       return false;
     }
-    int blockCount = countBlocks(length);
-
-    long now = nanoClock.getAsLong();
-    long unusedNanos = Math.min(now - budgetNanos, MAX_BURST.toNanos());
-    budgetNanos = now - unusedNanos + (long) (blockCount * nanosPerBlock);
-    if (rank < VersionShare.MIN_REPLICA_RANK) {
-      standbyBudgetNanos =
-          now
-              - Math.min(now - standbyBudgetNanos, STEP_INTERVAL.toNanos())
-              + (long)
-                  (STANDBY_RATE_DIVISOR
-                      * Math.max(blockCount, MIN_STANDBY_READ_BLOCKS)
-                      * nanosPerBlock);
-    }
+    budget.chargeBlocks(countBlocks(length), rank);
     return true;
   }
 
@@ -251,11 +216,8 @@ final class DiskFiller {
     return BlockWriter.countBlocks(length) + 1;
   }
 
-  /** Bytes that were already read may borrow from the write budget, which delays other fills. */
   boolean canWriteThrough() {
-    return store.isWritable()
-        && plan.hasRanks()
-        && budgetNanos - nanoClock.getAsLong() < MAX_BURST.toNanos();
+    return store.isWritable() && plan.hasRanks() && budget.allowsWriteThrough();
   }
 
   @Nullable VersionFill findFill(VersionShare share) {
@@ -338,8 +300,7 @@ final class DiskFiller {
       fill.wasRefused = code == ErrorCode.OVERLOADED;
       if (code.isRetryable()) {
         fill.queue.dropRank(fill.wasRefused ? 0 : fill.rank);
-        long pauseEndNanos = nanoClock.getAsLong() + REFUSAL_PAUSE.toNanos();
-        budgetNanos += Math.max(0, pauseEndNanos - budgetNanos);
+        budget.pauseAfterRefusal();
       }
     } catch (IOException | RuntimeException failure) {
       failWrite(fill, failure);
@@ -377,9 +338,8 @@ final class DiskFiller {
     if (queue == null
         || !store.isWritable()
         || !plan.hasRanks()
-        || nanoClock.getAsLong() - budgetNanos < 0
-        || (queue.getBestRank() < VersionShare.MIN_REPLICA_RANK
-            && nanoClock.getAsLong() - standbyBudgetNanos < 0)) {
+        || !budget.allowsRead(queue.getBestRank())) {
+
       return false;
     }
     Candidate candidate = queue.pollCandidate();

@@ -226,8 +226,11 @@ final class FillPlan {
       changedKeys = changedKeys == null ? new BitSet() : changedKeys;
       changedKeys.or(newRoles.listChangedKeys(roles == null ? newRoles : roles));
       roles = newRoles;
-      long delayNanos = target.topology().hasDepartedMembers() ? RESTART_DURATION.toNanos() : 0;
-      standbyStartNanos = nanoClock.getAsLong() + delayNanos;
+      if (!target.topology().hasDepartedMembers()) {
+        standbyStartNanos = nanoClock.getAsLong();
+      } else if (target.topology().getMemberCount() < previous.topology().getMemberCount()) {
+        standbyStartNanos = nanoClock.getAsLong() + RESTART_DURATION.toNanos();
+      }
     }
     Stream.concat(previous.rules().keySet().stream(), target.rules().keySet().stream())
         .filter(

@@ -13,10 +13,13 @@ import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.PartitionScheme;
+import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -419,6 +422,28 @@ final class DiskFillTest {
     // The fixture takes a step of 100 segments every 10 ms, and the pace allows 8,400 a second.
     assertThat(start.minus(SweepSchedule.PERIOD)).isLessThan(Duration.ofMillis(850));
     assertThat(disk.getElapsedTime().minus(start)).isGreaterThan(Duration.ofMillis(900));
+  }
+
+  @Test
+  void newStandbyCopiesWaitForAReaderThatHasLeft() {
+    List<SegmentVersion> versions =
+        IntStream.range(0, 100)
+            .mapToObj(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)))
+            .toList();
+    disk.assignment = DiskFixture.createAssignment(3);
+    disk.startTier(8 * MIB);
+    Topology topology = disk.assignment.getAssignment().target().topology();
+    Topology shrunk =
+        topology.withMembers(topology.getMembers().subList(0, 2), topology.getScheme());
+    disk.assignment =
+        new LocalAssignment(
+            Assignment.of(1, new Placement(shrunk, Map.of())), topology.getMember(0));
+
+    disk.fillUntil(() -> disk.getElapsedTime().compareTo(FillPlan.RESTART_DURATION) >= 0);
+    assertThat(versions).anyMatch(version -> !disk.hasObject(version));
+
+    disk.finishFill();
+    assertThat(versions).allMatch(disk::hasObject);
   }
 
   private List<PageRequest> listRequests(SegmentVersion version, Role role) {
