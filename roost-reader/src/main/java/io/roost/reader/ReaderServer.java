@@ -270,7 +270,14 @@ public final class ReaderServer implements AutoCloseable {
             new ChangeBlockLoader(fetcher)::loadIds,
             fleet::getAssignment));
     Catalog catalog = Catalog.of(resolver);
-    fleet.start(catalog, DataPlane.of(cache, catalog, checks::drainForwardedCounts));
+    fleet.start(
+        catalog,
+        DataPlane.of(
+            cache,
+            catalog,
+            checks::drainForwardedCounts,
+            fetcher::getRateLimit,
+            fetcher::scaleRateLimit));
     var scanRunner = new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher);
     Executor background = startBackgroundThread();
     return new ReaderServices(

@@ -153,6 +153,19 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     }
   }
 
+  /** Returns the limit of the whole store in reads per second, or infinity. */
+  public double getRateLimit() {
+    synchronized (lock) {
+      return queue.getRateLimit(System.nanoTime());
+    }
+  }
+
+  public void scaleRateLimit(double factor) {
+    synchronized (lock) {
+      queue.scaleRateLimit(factor);
+    }
+  }
+
   /** Returns whether checks wait for a store that has answered no read for unusually long. */
   public boolean isStalled() {
     return stallDetector.isStalled();

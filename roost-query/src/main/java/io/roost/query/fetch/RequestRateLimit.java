@@ -70,6 +70,11 @@ final class RequestRateLimit {
     return rate;
   }
 
+  /** Has no effect without a limit. */
+  void scaleRate(double factor) {
+    rate = Math.max(MIN_RATE, rate * factor);
+  }
+
   boolean isLimited() {
     return Double.isFinite(rate);
   }

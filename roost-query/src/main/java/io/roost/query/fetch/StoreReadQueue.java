@@ -224,7 +224,12 @@ public final class StoreReadQueue<T> {
     return storeLimit.getRate(nowNanos);
   }
 
-  /** As above, but no more than the limit of {@code objectKey}'s prefix. */
+  /** Multiplies the store's limit, if there is one. */
+  public void scaleRateLimit(double factor) {
+    storeLimit.scaleRate(factor);
+  }
+
+  /** As {@link #getRateLimit(long)}, but no more than the limit of {@code objectKey}'s prefix. */
   public double getRateLimit(String objectKey, long nowNanos) {
     return getPrefixRateLimit(getPrefix(objectKey), nowNanos);
   }

@@ -9,6 +9,8 @@ import io.roost.protocol.placement.SegmentRate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,31 @@ public interface DataPlane {
   /** See {@link SegmentCache#measureProgress}. */
   CompletableFuture<LoadProgress> measureProgress(@Nullable String segment);
 
+  /** Returns the reads per second to which throttling has limited this reader, or infinity. */
+  default double getReadLimit() {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  default void scaleReadLimit(double factor) {}
+
   /** {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. */
   static DataPlane of(
       SegmentCache cache,
       Catalog catalog,
-      Supplier<Map<List<String>, Integer>> drainForwardedCounts) {
+      Supplier<Map<List<String>, Integer>> drainForwardedCounts,
+      DoubleSupplier readLimit,
+      DoubleConsumer scaleReadLimit) {
     return new DataPlane() {
+      @Override
+      public double getReadLimit() {
+        return readLimit.getAsDouble();
+      }
+
+      @Override
+      public void scaleReadLimit(double factor) {
+        scaleReadLimit.accept(factor);
+      }
+
       @Override
       public void setAssignment(LocalAssignment assignment) {
         cache.setAssignment(assignment);

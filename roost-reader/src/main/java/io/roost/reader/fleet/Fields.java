@@ -40,6 +40,11 @@ final class Fields {
     return input.isReadable() ? readList(input, elementDecoder) : List.of();
   }
 
+  /** A message of an earlier release ends before it, which means that there is no limit. */
+  static float readAddedLimit(ByteBuf input) {
+    return input.isReadable() ? input.readFloatLE() : Float.POSITIVE_INFINITY;
+  }
+
   static <T> List<T> readList(ByteBuf input, Supplier<T> elementDecoder) {
     List<T> elements = new ArrayList<>();
     for (int count = input.readIntLE(); count > 0; count--) {

@@ -57,6 +57,9 @@ final class MemberStateMachine extends StateMachine {
   /** A quarter of the reads a second with which S3 starts a prefix, for each of 200 readers. */
   private static final double MAX_MISSING_RATE = 7;
 
+  /** The mean read limit is up to two reports old, so it must not undo a sudden fall. */
+  private static final double MAX_LIMIT_STEP = 1.25;
+
   /** A report in flight, the one that announces the drain, and one after the planner's tick. */
   private static final int DRAIN_REPORT_COUNT = 3;
 
@@ -224,7 +227,8 @@ final class MemberStateMachine extends StateMachine {
         load,
         AssignmentCodec.getTopologyIds(getAssignment()),
         changeId,
-        List.copyOf(loadingSegments));
+        List.copyOf(loadingSegments),
+        (float) environment.dataPlane().getReadLimit());
   }
 
   private CompletableFuture<Void> sendReport(Registration holder, ReportMessage report) {
@@ -247,7 +251,24 @@ final class MemberStateMachine extends StateMachine {
               }
             },
             scheduler)
-        .thenAcceptAsync(this::acceptPlan, scheduler);
+        .thenAcceptAsync(
+            plan -> {
+              equalizeReadLimit(plan.meanReadLimit() / report.readLimit());
+              acceptPlan(plan);
+            },
+            scheduler);
+  }
+
+  /**
+   * Throttled responses alone take minutes to even the readers' shares of the store, and meanwhile
+   * one reader refuses misses while another prefetches. See journal/restart-and-handover.md.
+   */
+  private void equalizeReadLimit(double factor) {
+    if (factor > 0 && Double.isFinite(factor)) {
+      environment
+          .dataPlane()
+          .scaleReadLimit(Math.clamp(Math.sqrt(factor), 1 / MAX_LIMIT_STEP, MAX_LIMIT_STEP));
+    }
   }
 
   private void stopPlanning() {

@@ -22,6 +22,7 @@ import java.util.List;
  * @param suspects members that the reader should try to reach
  * @param coldIncarnations the members that have just started and are not warm, in the order of
  *     their arrival
+ * @param meanReadLimit the geometric mean of the finite {@link ReportMessage#readLimit}s, if any
  */
 public record PlanMessage(
     Assignment assignment,
@@ -29,13 +30,15 @@ public record PlanMessage(
     long changeId,
     List<SegmentRate> rateChanges,
     List<Member> suspects,
-    List<Long> coldIncarnations) {
+    List<Long> coldIncarnations,
+    float meanReadLimit) {
   public byte[] encode(List<Long> knownTopologyIds) {
     return Fields.encode(output -> {
       AssignmentCodec.writeAssignment(output, assignment, knownTopologyIds);
       writeRates(output.writeLongLE(saveId).writeLongLE(changeId), rateChanges);
       writeList(output, suspects, member -> AssignmentCodec.writeMember(output, member));
       writeList(output, coldIncarnations, output::writeLongLE);
+      output.writeFloatLE(meanReadLimit);
     });
   }
 
@@ -49,7 +52,8 @@ public record PlanMessage(
                 input.readLongLE(),
                 readRates(input),
                 readList(input, () -> AssignmentCodec.readMember(input)),
-                readAddedList(input, input::readLongLE)));
+                readAddedList(input, input::readLongLE),
+                Fields.readAddedLimit(input)));
   }
 
   static void writeRates(ByteBuf output, List<SegmentRate> rates) {

@@ -16,6 +16,7 @@ import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -60,6 +61,8 @@ final class PlannerStateMachine extends StateMachine {
   private Iterator<SegmentVersion> unscannedVersions = Collections.emptyIterator();
   private @Nullable CatalogProfile partialProfile;
   private long nextScanTick;
+  private DoubleSummaryStatistics logReadLimits = new DoubleSummaryStatistics();
+  private float meanReadLimit = Float.POSITIVE_INFINITY;
 
   /** {@code assignment} is the reader's, or null if it has just started. */
   PlannerStateMachine(Environment environment, @Nullable Assignment assignment) {
@@ -98,6 +101,11 @@ final class PlannerStateMachine extends StateMachine {
     updatePlan(current);
     if (tickCount % REPORT_TICKS == 0) {
       var _ = probeMembers(current, current.listSilentMembers().stream());
+      meanReadLimit =
+          logReadLimits.getCount() < 2
+              ? Float.POSITIVE_INFINITY
+              : (float) Math.exp(logReadLimits.getAverage());
+      logReadLimits = new DoubleSummaryStatistics();
     }
     if (tickCount - saveTick >= TICKS_PER_SECOND
         && current.isSaveDue(savedAssignment, (int) (tickCount - saveTick))) {
@@ -114,6 +122,9 @@ final class PlannerStateMachine extends StateMachine {
     if (planner == null) {
       return null;
     }
+    if (report.readLimit() >= 1 && Float.isFinite(report.readLimit())) {
+      logReadLimits.accept(Math.log(report.readLimit()));
+    }
     long newCount = changeId - report.changeId();
     int firstIndex =
         newCount < 0 || newCount > changes.size() ? 0 : changes.size() - (int) newCount;
@@ -125,7 +136,8 @@ final class PlannerStateMachine extends StateMachine {
         changeId,
         List.copyOf(changes.subList(firstIndex, changes.size())),
         suspects.stream().limit(MAX_SUSPECTS_PER_REPLY).toList(),
-        planner.listColdIncarnations());
+        planner.listColdIncarnations(),
+        meanReadLimit);
   }
 
   /**

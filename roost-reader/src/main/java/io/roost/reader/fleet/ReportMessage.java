@@ -24,13 +24,15 @@ import java.util.Map;
  * @param topologyIds the topologies that the reader has, and that the reply may omit
  * @param changeId the {@link PlanMessage#changeId} of the previous reply
  * @param loadingSegments those for whose target rule the reader is not warm yet
+ * @param readLimit see {@link DataPlane#getReadLimit}
  */
 public record ReportMessage(
     MemberStatus status,
     LoadReport load,
     List<Long> topologyIds,
     long changeId,
-    List<String> loadingSegments) {
+    List<String> loadingSegments,
+    float readLimit) {
   /** The first byte of the message. */
   static final byte MESSAGE_TYPE = 'R';
 
@@ -49,7 +51,7 @@ public record ReportMessage(
         for (KeySample sample : List.of(cache.rangeKeys(), cache.pageKeys())) {
           writeList(output.writeIntLE(sample.probesPerKey()), sample.keys(), output::writeShortLE);
         }
-        output.writeFloatLE(cache.marginalHitRate());
+        output.writeFloatLE(cache.marginalHitRate()).writeFloatLE(readLimit);
       }
     });
   }
@@ -80,7 +82,8 @@ public record ReportMessage(
               new LoadReport(load.segments(), load.forwardedCounts(), cache),
               topologyIds,
               changeId,
-              loadingSegments);
+              loadingSegments,
+              Fields.readAddedLimit(input));
         });
   }
 

@@ -87,6 +87,8 @@ final class MemberStateMachineTest {
   private Assignment assignment = Assignment.of(1, new Placement(TOPOLOGY, Map.of()));
   private LocalAssignment localAssignment;
   private LoadReport load = LoadReport.EMPTY;
+  private double readLimit = Double.POSITIVE_INFINITY;
+  private float meanReadLimit = Float.POSITIVE_INFINITY;
   private LoadProgress progress = new LoadProgress(0, 0, 0);
   private List<Long> coldIncarnations = List.of();
   private ReportMessage lastReport;
@@ -220,8 +222,21 @@ final class MemberStateMachineTest {
     byte[] bytes = lastReport.encode();
 
     assertThat(ReportMessage.decode(bytes)).isEqualTo(lastReport);
-    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 28)).load().cache())
+    assertThat(ReportMessage.decode(Arrays.copyOf(bytes, bytes.length - 32)).load().cache())
         .isNull();
+  }
+
+  @Test
+  void aReadLimitFollowsTheMeanOfTheFleetInBoundedSteps() {
+    readLimit = 20;
+    runTicks(1000);
+    assertThat(readLimit).isEqualTo(20);
+
+    meanReadLimit = 100;
+    runTicks(REPORT_TICKS * TICK.toMillis());
+    assertThat(readLimit).isEqualTo(25);
+    runTicks(5000);
+    assertThat(readLimit).isBetween(98.0, 102.0);
   }
 
   private void assertTakesLeaseAfter(long minMillis) {
@@ -271,7 +286,8 @@ final class MemberStateMachineTest {
       lastReport = report;
       return reportError == null
           ? completedFuture(
-              new PlanMessage(assignment, 1, 1, List.of(), List.of(), coldIncarnations))
+              new PlanMessage(
+                  assignment, 1, 1, List.of(), List.of(), coldIncarnations, meanReadLimit))
           : CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
     }
 
@@ -290,6 +306,16 @@ final class MemberStateMachineTest {
   }
 
   private final class FakeDataPlane implements DataPlane {
+    @Override
+    public double getReadLimit() {
+      return readLimit;
+    }
+
+    @Override
+    public void scaleReadLimit(double factor) {
+      readLimit *= factor;
+    }
+
     @Override
     public void setAssignment(LocalAssignment next) {
       localAssignment = next;

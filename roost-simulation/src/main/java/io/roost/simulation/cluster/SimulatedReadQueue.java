@@ -47,6 +47,14 @@ final class SimulatedReadQueue {
     return queue.getRateLimit(objectKey, process.getNanos());
   }
 
+  double getRateLimit() {
+    return queue.getRateLimit(process.getNanos());
+  }
+
+  void scaleRateLimit(double factor) {
+    queue.scaleRateLimit(factor);
+  }
+
   CompletableFuture<Void> addRead(RangeRequest request) {
     var fetch = new Fetch(request);
     if (queue.offerRead(fetch.read, fetch.deadlineNanos, process.getNanos())) {

@@ -92,7 +92,14 @@ public final class SimulatedReader implements Catalog {
           new SegmentCache(settings.cache(), new SizeOnlyStore(cacheBytes), pageSource, process);
       cache.followRateLimits(pageSource.queue::getRateLimit);
       process.scheduleRepeatedly(MAINTENANCE_INTERVAL, cache::runMaintenance);
-      driver.start(this, DataPlane.of(cache, this, this::drainForwardedCounts));
+      driver.start(
+          this,
+          DataPlane.of(
+              cache,
+              this,
+              this::drainForwardedCounts,
+              pageSource.queue::getRateLimit,
+              pageSource.queue::scaleRateLimit));
     } else {
       cache = null;
       driver.start(this, modelledCache);
