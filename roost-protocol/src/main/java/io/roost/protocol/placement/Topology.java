@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,6 +193,52 @@ public final class Topology {
       }
     }
     return Arrays.stream(shares).max().orElse(0) * shares.length + 1 - Arrays.stream(shares).sum();
+  }
+
+  /**
+   * Returns a step on the way from {@code earlier} to this topology. Each member has {@code share}
+   * of the slots that it gains, rounded up, and all whose earlier first replica is not alive.
+   */
+  public Topology createStep(Topology earlier, double share, Predicate<Member> isAlive) {
+    int[] firstKeys = scheme.listFirstKeys();
+    Map<Integer, Map<Integer, Member>> gainedSlotsByMember = new HashMap<>();
+    for (int slot = 0; slot < firstKeys.length; slot++) {
+      Member holder =
+          earlier.getMember(earlier.rangeTable[earlier.scheme.getSlot(firstKeys[slot] << 16)][0]);
+      if (findMemberIndex(holder.id()) != rangeTable[slot][0]
+          && findMemberIndex(holder.id()) == findMemberIndex(holder)
+          && isAlive.test(holder)) {
+        gainedSlotsByMember
+            .computeIfAbsent((int) rangeTable[slot][0], member -> new TreeMap<>())
+            .put(slot, holder);
+      }
+    }
+    Map<Integer, Member> holdersBySlot = new HashMap<>();
+    for (Map<Integer, Member> gained : gainedSlotsByMember.values()) {
+      gained.entrySet().stream()
+          .skip((long) Math.ceil(share * gained.size()))
+          .forEach(entry -> holdersBySlot.put(entry.getKey(), entry.getValue()));
+    }
+    if (holdersBySlot.isEmpty()) {
+      return this;
+    }
+    List<Member> stepMembers =
+        sortMembers(Stream.concat(members.stream(), holdersBySlot.values().stream()).toList());
+    var step = new Topology(stepMembers, scheme, new char[1][0]);
+    int[][] rows = mapRows(step);
+    char[][] table = new char[rows.length][getRangeReplicaCount()];
+    for (int slot = 0; slot < rows.length; slot++) {
+      int[] row =
+          IntStream.concat(
+                  Stream.ofNullable(holdersBySlot.get(slot)).mapToInt(step::findMemberIndex),
+                  Arrays.stream(rows[slot]))
+              .distinct()
+              .toArray();
+      for (int column = 0; column < table[slot].length; column++) {
+        table[slot][column] = (char) row[column];
+      }
+    }
+    return new Topology(stepMembers, scheme, table);
   }
 
   /** Returns this topology with other processes under the same ids. No slot moves. */

@@ -2,6 +2,7 @@ package io.roost.reader.fleet;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
 import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
+import static io.roost.reader.fleet.planner.FleetTimeouts.MOVE_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.REPORT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
@@ -105,7 +106,7 @@ final class MemberStateMachine extends StateMachine {
       endJoin();
     } else if (state == MemberState.DRAINING
         && ((planCountInState >= DRAIN_REPORT_COUNT && !isHandoverPending())
-            || stateTicks >= WARM_TIMEOUT_TICKS + PLANNER_TIMEOUT_TICKS
+            || stateTicks >= WARM_TIMEOUT_TICKS + MOVE_TICKS + PLANNER_TIMEOUT_TICKS
             || tickCount - lastPlanTick >= PLANNER_TIMEOUT_TICKS)) {
       advanceState(MemberState.LEFT);
     } else if (state == MemberState.LEFT && stateTicks >= NOTICE_TICKS) {
@@ -297,7 +298,11 @@ final class MemberStateMachine extends StateMachine {
       hasPlan = plan.assignment().target().topology().getMemberCount() > 0;
       rates.acceptPlan(plan);
     }
-    if (state == MemberState.JOINING && isServing() && warmTopologyId != 0 && !hasColdPeer()) {
+    if (state == MemberState.JOINING
+        && isServing()
+        && !isMoving()
+        && warmTopologyId != 0
+        && !hasColdPeer()) {
       advanceState(MemberState.ACTIVE);
     } else if (state == MemberState.JOINING && planCountInState == 1) {
       // The planner's next tick admits this reader.
@@ -350,6 +355,13 @@ final class MemberStateMachine extends StateMachine {
   private boolean hasColdPeer() {
     return getAssignment().serving().topology().getMembers().stream()
         .anyMatch(member -> !member.equals(self) && localAssignment.isCold(member));
+  }
+
+  /** The slots of local segments move in steps, which the next reader's drain would interrupt. */
+  private boolean isMoving() {
+    Topology serving = getAssignment().serving().topology();
+    return serving.getScheme().hasLocalSegments()
+        && serving.getId() != getAssignment().target().topology().getId();
   }
 
   private boolean isServing() {

@@ -16,8 +16,11 @@ public final class FleetTimeouts {
   public static final Duration MESSAGE_TIMEOUT = TICK.multipliedBy(MESSAGE_TIMEOUT_TICKS);
   public static final int REPORT_TICKS = MESSAGE_TIMEOUT_TICKS / 5;
 
-  /** Leaves a draining reader time to exit within the usual grace period of 30 s. */
+  /** With {@link #MOVE_TICKS}, leaves a reader time to exit in the usual grace period of 30 s. */
   public static final int WARM_TIMEOUT_TICKS = 15 * MESSAGE_TIMEOUT_TICKS / 2;
+
+  /** The time over which the slots of local segments move, once their next replicas are warm. */
+  public static final int MOVE_TICKS = 3 * MESSAGE_TIMEOUT_TICKS;
 
   private FleetTimeouts() {}
 }

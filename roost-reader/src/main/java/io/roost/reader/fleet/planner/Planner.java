@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
+import static io.roost.reader.fleet.planner.FleetTimeouts.MOVE_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 
@@ -39,6 +40,14 @@ public final class Planner {
   /** Half of the rate changes that one reply can carry. */
   private static final int MAX_UNSAVED_RATE_COUNT = 1024;
 
+  /**
+   * The shares of its new slots that a reader serves in turn. All at once would find its code
+   * uncompiled and its expressions unparsed. See journal/tenants-by-range.md.
+   */
+  private static final double[] MOVE_SHARES = {1 / 16.0, 1 / 8.0, 1 / 4.0, 1 / 2.0, 3 / 4.0, 1};
+
+  private static final int STEP_TICKS = MOVE_TICKS / (MOVE_SHARES.length - 1);
+
   private final Membership membership = new Membership();
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
   private final CacheEstimator caches = new CacheEstimator();
@@ -61,6 +70,11 @@ public final class Planner {
   private int targetTicks;
   private int warmingTicks;
   private int ruleWaitTicks;
+
+  /** What served before the first step toward the target, or null if no step has been taken. */
+  private @Nullable Topology moveOrigin;
+
+  private int moveTicks;
 
   private List<Long> coldIncarnations = List.of();
   private long intervalStartNanos;
@@ -274,20 +288,44 @@ public final class Planner {
       target = serving.getMemberCount() > 0 ? serving : target;
     } else if (!target.hasMembers(members, scheme)) {
       // Slots of a new width have nothing in common with the serving ones.
-      Topology base = target.getScheme().equals(serving.getScheme()) ? serving : target;
+      Topology base =
+          moveOrigin == null && target.getScheme().equals(serving.getScheme()) ? serving : target;
       target = base.withMembers(members, scheme, ranges.getBalancedLoad());
     }
-    targetTicks = target.equals(assignment.target().topology()) ? targetTicks : 0;
-    warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
-    if (warmingTicks > 0
-        && (target.getId() == serving.getId()
-            || !membership.hasWarmMajority(serving)
-            || membership.isWarm(target)
-            || targetTicks >= WARM_TIMEOUT_TICKS
-            || warmingTicks >= 2 * WARM_TIMEOUT_TICKS)) {
-      serving = target;
+    if (!target.equals(assignment.target().topology())) {
+      targetTicks = 0;
+      moveOrigin = null;
     }
+    warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
+    if (target.getId() == serving.getId() || !membership.hasWarmMajority(serving)) {
+      serving = target;
+    } else if (moveOrigin != null
+        || membership.isWarm(target)
+        || targetTicks >= WARM_TIMEOUT_TICKS
+        || warmingTicks >= 2 * WARM_TIMEOUT_TICKS) {
+      serving = continueMove(serving, target);
+    }
+    moveOrigin = serving.equals(target) ? null : moveOrigin;
     assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
+  }
+
+  /** Returns what serves next. Partitions by name follow the members, so they move at once. */
+  private Topology continueMove(Topology serving, Topology target) {
+    if (!serving.getScheme().hasLocalSegments()
+        || !target.getScheme().hasLocalSegments()
+        || rates.getTotalRate() == 0) {
+      return target;
+    }
+    if (moveOrigin == null) {
+      moveOrigin = serving;
+      moveTicks = 0;
+    }
+    if (moveTicks++ % STEP_TICKS != 0) {
+      return serving;
+    }
+    Topology step =
+        target.createStep(moveOrigin, MOVE_SHARES[moveTicks / STEP_TICKS], membership::isAlive);
+    return step.getId() == serving.getId() ? serving : step;
   }
 
   /** The wait ends when none has arrived for a while, or a new id shows that ids do not survive. */

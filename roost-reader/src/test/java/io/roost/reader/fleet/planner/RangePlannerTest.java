@@ -2,13 +2,16 @@ package io.roost.reader.fleet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.protocol.Member;
 import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.PartitionScheme;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -104,6 +107,83 @@ final class RangePlannerTest {
           new KeyDistribution(new int[] {0, 2000, KEY_COUNT}, new float[] {0.63f, 0.37f, 1e-9f});
       assertThat(topology.computeImbalance(bytes, 1)).isLessThan(1.3);
     }
+  }
+
+  @Test
+  void aRestartMovesLocalSlotsInStepsAndReturnsAllOfThem() {
+    PlannerFixture fleet = createTenantFleet();
+    Member reader = fleet.reportingMembers.getFirst();
+    long initialId = fleet.getAssignment().serving().topology().getId();
+    long keyCount = countServedKeys(fleet, reader);
+
+    fleet.drainingMembers.add(reader);
+    List<Long> drainCounts = recordServedKeys(fleet, reader);
+    assertThat(fleet.getServingMembers()).doesNotContain(reader);
+    fleet.drainingMembers.clear();
+    fleet.reportingMembers.remove(reader);
+    fleet.runSeconds(5);
+    fleet.reportingMembers.add(reader);
+    List<Long> returnCounts = recordServedKeys(fleet, reader);
+
+    assertThat(drainCounts.reversed()).isSorted().startsWith(0L);
+    assertThat(drainCounts.getFirst()).isBetween(1L, keyCount - 1);
+    assertThat(returnCounts).isSorted().endsWith(keyCount);
+    assertThat(returnCounts.getFirst()).isBetween(1L, keyCount / 5);
+    assertThat(fleet.getAssignment().serving().topology().getId()).isEqualTo(initialId);
+  }
+
+  @Test
+  void theLocalSlotsOfADeadReaderMoveAtOnce() {
+    PlannerFixture fleet = createTenantFleet();
+    Member reader = fleet.reportingMembers.removeFirst();
+    fleet.runSeconds(3);
+    assertThat(fleet.getServingMembers()).doesNotContain(reader);
+  }
+
+  @Test
+  void aDrainDuringTheStepsOfAReturnLosesNoSlot() {
+    PlannerFixture fleet = createTenantFleet();
+    long initialId = fleet.getAssignment().serving().topology().getId();
+    Member first = fleet.reportingMembers.removeFirst();
+    fleet.runSeconds(5);
+    fleet.reportingMembers.add(first);
+    fleet.runSeconds(2);
+    Member second = fleet.reportingMembers.getFirst();
+    fleet.drainingMembers.add(second);
+    fleet.runSeconds(7);
+    fleet.drainingMembers.clear();
+    fleet.reportingMembers.remove(second);
+    fleet.runSeconds(5);
+    fleet.reportingMembers.add(second);
+    fleet.runSeconds(7);
+    assertThat(fleet.getAssignment().serving().topology().getId()).isEqualTo(initialId);
+  }
+
+  private static PlannerFixture createTenantFleet() {
+    var fleet = new PlannerFixture(9, 200 << 20);
+    for (int index = 0; index < 2000; index++) {
+      fleet.addSegment("segment-" + index, 1000, 0, index % 100 * 400, index % 100 * 400 + 399);
+    }
+    fleet.runSeconds(3);
+    fleet.probeRates.put("segment-0", 1);
+    fleet.runSeconds(3);
+    return fleet;
+  }
+
+  private static List<Long> recordServedKeys(PlannerFixture fleet, Member reader) {
+    List<Long> counts = new ArrayList<>();
+    for (int second = 0; second < 7; second++) {
+      fleet.runSeconds(1);
+      counts.add(countServedKeys(fleet, reader));
+    }
+    return counts;
+  }
+
+  private static long countServedKeys(PlannerFixture fleet, Member reader) {
+    Placement serving = fleet.getAssignment().serving();
+    SegmentPlacement local = serving.locateSegment("any", PartitionScheme.ASSUMED_LAYOUT);
+    int index = serving.topology().findMemberIndex(reader);
+    return IntStream.range(0, KEY_COUNT).filter(key -> local.isReplica(key << 16, index)).count();
   }
 
   @Test
