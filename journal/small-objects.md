@@ -79,7 +79,8 @@ The host was contended, and the echo alone missed 5 ms. No check failed, and no 
 | `flat`, 1,500/s | 32, 26, 34 | 18, 16, 9.5 | 5.1-6.2% | 0.005-0.010% |
 | `largest-hottest`, 6,000/s | 75, 79, 80 | 9.7, 19, 7.0 | 41% | **0.85-1.04%** |
 
-The last row was probably my own pacing: the disks were still loading standby copies at the kill. I doubled their byte rate, and did not repeat the runs.
+The last row was probably my own pacing: the disks were still loading standby copies at the kill. I doubled their byte rate, and did not repeat those runs.
+In one run of [the two-reader case](disk-blocks.md#fleets), whose disks were complete at the kill, `largest-hottest` read the store for 0.000% of its checks. Its p99.9 was 6.9 ms and the echo's 8.2, on three busy cores.
 
 ## Global segments after a restart
 
