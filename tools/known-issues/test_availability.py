@@ -1,4 +1,4 @@
-"""The README's known issues that fail checks or overload the store."""
+"""The known issues that fail checks or overload the store."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

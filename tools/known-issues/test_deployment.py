@@ -1,4 +1,4 @@
-"""The README's known issues of the chart."""
+"""The known issues of the chart."""
 
 import re
 import subprocess

@@ -1,4 +1,4 @@
-"""The README's known issues of store ids."""
+"""The known issues of store ids."""
 
 import shutil
 from pathlib import Path

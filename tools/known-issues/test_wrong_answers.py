@@ -1,4 +1,4 @@
-"""The README's known issues that lose data or give a wrong answer."""
+"""The known issues that lose data or give a wrong answer."""
 
 import os
 import re

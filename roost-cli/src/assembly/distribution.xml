@@ -20,7 +20,9 @@
       <outputDirectory/>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>deploy/helm/**</include>
       </includes>
     </fileSet>
