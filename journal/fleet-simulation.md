@@ -48,7 +48,7 @@ Shares of the applicable seeds in that sweep. The causes are hypotheses unless a
 | `HANDOVER_MISSES` | 53 of 80 | The caches are full, so the remaining readers have no room for a leaving reader's share |
 | `LOAD_BALANCE` | 24 of 500, and later 1, at 1.51 | Hashing gives one reader many partitions that are each too small for another replica |
 
-`HANDOVER_MISSES` now subtracts what an ideal cache with the same steady misses loses with the absent readers' capacity. Without that, 46 of 80 seeds still fail, by up to 37 points.
+`HANDOVER_EXCESS` subtracts what an ideal cache with the same steady misses loses with the absent readers' capacity. Without that, 46 of 80 seeds still fail, by up to 37 points.
 With it, 3 fail at 7ada688c, by up to 3.7. The allowance is an estimate and not a bound: the median seed is 0.07 points below it.
 
 Two-reader drains and the shutdown of 8 s are required again (38a2d346). Besides [the handover fixes](restart-and-handover.md), the model changed: a fill waited 6 s for a loader that had exited,

@@ -79,4 +79,8 @@ That figure is an estimate from the evaluator's times, and was not tuned.
 ## 1,000 readers
 
 `TIGHT_CACHE_MISSES` became required after 500 small fleets had passed it. It then failed CI's run of 1,000 readers, on which nobody had tried it: 3.20% misses where 0.45% is possible.
-At c15f3384 that run had 3.24%, as the expected failure `STEADY_MISSES`. The cause is not known. The invariant now covers only fleets whose caches are all real, so this miss is reported but fails no check.
+At c15f3384 that run had 3.24%, as the expected failure `STEADY_MISSES`. The invariant was then narrowed to fleets whose caches are all real.
+
+A review found that too wide an exemption, and the size of the fleet irrelevant. After 30 s, 3.46% of that run's checks are their segment's first (calculated), and it misses 3.22%. The ideal cache knows a million rates in advance.
+The planner rates unchecked segments only within its heap, for 200,000. So the invariant again covers every fleet, except where the catalog is larger than that and first checks alone exceed the bound.
+Meeting the bound there would take a prefetch of the whole catalog into memory, which is what a disk tier does.

@@ -60,6 +60,26 @@ In `ThrottledFleet`, 24 readers with 1,200 misses/s share 2,400 reads/s:
 | Misses lost in 10 s, four seeds, within about 30 | 103-309 | up to 75 | up to 20 | up to 22 |
 | Prefetches, thousands | 22.5 | 22.1 | 22.0 | 22.0 |
 
+## Equal limits
+
+The token cost did not end the tail. With the client's real retry budget in the simulation, it showed the cause: 10 s into a restart, nine readers had limits of 28 to 260 reads/s.
+Both steps of the controller are proportional to the rate, so only its increase of 1 a second evens them, with a time constant of 100 s. The reader with the low limit refuses misses while the others prefetch,
+and a reader that only prefetches raises its limit until the token cost is void.
+
+A larger increase would raise the throttled share, which the polls cannot afford, and larger steps only add noise (both calculated). The planner can simply know: readers report their limits, and move toward the geometric mean.
+
+| Last failed check, s after the restart | Before | After |
+| --- | --- | --- |
+| Simulated: nine readers of `rack`, 900 GET/s, seeds 1-4 | 24, 18, 25, 28 | 17, 16, 15, 18 |
+| Real: `rack`, 100 GET/s a reader, from the last open port. Seeds 7711-7713, alternating on 32 idle cores; the first run had a busy host. | 11, 10, 9 | 10, 8, 7 |
+| There, failed checks of the first start | 11, 2,252, 1,864 | 890, 1,659, 981 |
+| There, reads of the most read global segment | 4.0, 4.2, 3.9 | 1.1, 3.0, 4.9 |
+
+Those runs ended 23 s after the last port, with 1.7-2.3% misses in seconds 11-21, so they do not show the time to 1%.
+What remains is demand: misses take all the store's requests until the last failure, and a third of them read a directory and then a page. Reading objects of up to 2 MiB whole under a limit would save those, and was not built.
+
+One of 90 simulated restarts also left a ready reader with 62 misses a second too many. It had answered for a peer that started 5 s later, and the counts of those pages kept its own out for 10 s. A change of members now clears them.
+
 ## Results
 
 `rack` with 100 GET/s a reader, seeds 6420-6425, with the token cost and while readers never bypassed each other. Three of the six runs had a busy host.
@@ -81,6 +101,7 @@ Their timeouts are multiples of one value, in ticks. That did not bring `reader.
 
 ## What a review found weaker
 
-- The simulated client's retries have no budget and no growing backoff, count an answer after the deadline as a success, and count a failure about 5 s late. So `HANDOVER_FAILURES` is looser than before, and the two-reader drain is not shown to be fixed.
-- `HANDOVER_MISSES` subtracts an estimate of the lost capacity, which cut its failing seeds from 46 to 3 of 80. The original definition should return beside it.
+- The simulated client retried without a budget or a deadline. It now runs the real `HedgedCall`, and 500 seeds pass. Of 60 drains of one of two readers, seed 46 fails 1,121 checks:
+  half of its hot data does not fit, and it misses about 600 times a second where the store allows 230.
+- `HANDOVER_MISSES` has its original definition again, and 48 of 80 seeds miss it. `HANDOVER_EXCESS` subtracts the estimate of the lost capacity, and 8 miss it.
 - The model notices a paused loader within 100 ms, where real readers take 0.1-1.5 s.

@@ -31,6 +31,9 @@ final class RangePlanner {
   /** Slots move only if that divides the busiest member's load by this. */
   private static final double MIN_GAIN = 1.2;
 
+  /** Campaigns unbalance local slots for minutes, and moving one refills a part of a disk. */
+  private static final double LOCAL_LOAD_TOLERANCE = 1.25;
+
   /** More would slow each look-up of a segment's roles. Those with much load or data are split. */
   private static final int MAX_LOCAL_RANGE_COUNT = 128;
 
@@ -45,6 +48,7 @@ final class RangePlanner {
   private int elapsedSeconds = -MIN_PERIOD_SECONDS;
   private @Nullable CatalogProfile catalog;
   private long topologyId;
+  private boolean hasEarlierPeriod;
   private int periodSeconds = MIN_PERIOD_SECONDS;
   private int secondsSinceOldReport = 1;
 
@@ -115,7 +119,13 @@ final class RangePlanner {
         || ++elapsedSeconds % periodSeconds != 0) {
       return topology;
     }
-    KeyDistribution keys = probes.hasSamples() ? probes.endPeriod() : balancedLoad.probes();
+    KeyDistribution keys = balancedLoad.probes();
+    if (probes.hasSamples()) {
+      // One period alone does not show what lasts.
+      KeyDistribution measured = probes.endPeriod();
+      keys = hasEarlierPeriod ? measured : keys;
+      hasEarlierPeriod = true;
+    }
     if (elapsedSeconds <= 0) {
       return topology;
     }
@@ -145,9 +155,10 @@ final class RangePlanner {
   }
 
   private static double computeImbalance(Topology topology, RangeLoad load, int replicaCount) {
-    return Math.max(
-        topology.computeImbalance(load.probes(), replicaCount),
-        topology.getScheme().hasLocalSegments() ? topology.computeImbalance(load.bytes(), 1) : 1);
+    double imbalance = topology.computeImbalance(load.probes(), replicaCount);
+    return topology.getScheme().hasLocalSegments()
+        ? Math.max(imbalance / LOCAL_LOAD_TOLERANCE, topology.computeImbalance(load.bytes(), 1))
+        : imbalance;
   }
 
   private static PartitionScheme splitRanges(

@@ -20,6 +20,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RangePlannerTest {
@@ -157,6 +158,22 @@ final class RangePlannerTest {
     fleet.reportingMembers.add(second);
     fleet.runSeconds(7);
     assertThat(fleet.getAssignment().serving().topology().getId()).isEqualTo(initialId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4,60,false", "20,4,false", "20,30,true"})
+  void movesLocalSlotsOnlyForALargeAndLastingImbalance(
+      int hotPercent, int seconds, boolean expectsMove) {
+    PlannerFixture fleet = createTenantFleet();
+    fleet.runSeconds(20);
+    int epoch = fleet.getAssignment().epoch();
+    IntSupplier keys = () -> random.nextInt(random.nextInt(100) < hotPercent ? 4000 : KEY_COUNT);
+    fleet.rangeKeys =
+        () -> new KeySample(IntStream.generate(keys).limit(10_000).boxed().toList(), 10);
+    fleet.runSeconds(seconds);
+    fleet.rangeKeys = () -> KeySample.EMPTY;
+    fleet.runSeconds(10);
+    assertThat(fleet.getAssignment().epoch() != epoch).isEqualTo(expectsMove);
   }
 
   private static PlannerFixture createTenantFleet() {
