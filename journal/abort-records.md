@@ -74,3 +74,13 @@ each commit and reply with a sequential model. 600 seeds passed on the first run
 | An addition's win over an earlier removal in its batch | 6 |
 
 The model has no collector and no long history. Directed tests caught the three other mutations: the expired target, the index of combined removals, and a policy change that compares values.
+
+## Exact rules in 0.6.0
+
+The details behind docs/storage.md.
+
+So a publisher that refuses or cancels a load first stores an abort record, then adds the load id to the pointer's abort filter by CAS, and copies the settings.
+The CAS ends the attempts that read the pointer earlier. If the load id has won meanwhile, the publisher reports that version instead.
+
+Later attempts read the record only if the filter has their load id. It is a Bloom filter: after 100 aborted ids in a segment, 1% of the other loads
+read two or three missing keys, and after 1,000, 40%. A cancellation's key hashes the load id. A refusal's also hashes the base, the overrides and the input.

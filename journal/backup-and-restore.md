@@ -52,3 +52,21 @@ Buckets that f3adcc0, b4ced8b, b050df6 and 0cd6bf2 wrote restored and verified, 
 
 Replaced versions' objects are not copied, so a rollback to one cannot be replayed. A later run checks earlier blobs only by their listed length.
 A restore writes one key for each combined load id, so its time grows with a list's whole history.
+
+## Exact rules in 0.6.0
+
+The details behind docs/backup.md and docs/storage.md.
+
+- It copies only what has changed, and what the location has lost. `--full` copies everything, which also replaces corrupt data there.
+- It counts only once it has finished. The next run reuses the objects of an interrupted one. Of two concurrent runs, the earlier gets `conflict`.
+- A damaged segment keeps its previous copy. The command then finishes the backup, names the segment and exits with 1.
+- It keeps the latest 7 backups (`--keep N`) and deletes the data that only older ones need. So a location holds each segment's history
+  and up to 7 of its objects. Only the history grows with time, as in the store.
+
+A restore or its confirmation writes `guard/version-floor`: the Unix time in seconds times a million, plus 1, such as 1799506637000001. The next
+version of every segment, old or new, gets that number. Its publisher first adds the *gap* before it to the pointer and the settings,
+under a new epoch. If `roost repair --object` publishes that version and the restore left the segment damaged, the gap starts after the selected object's, or for `none` at 1.
+
+`roost history` shows a gap as one `lost` version, and only that first number has a record. Pins and rollbacks that name a number
+in a gap get `version_not_found`, and `@>=N` gets `version_expired` once a later version exists. For `@>=N` with an N from before the latest gap, a reader reads the pointer and the record of N once.
+Releases before 0.5.0 fail with `internal` on a pointer that has a gap.

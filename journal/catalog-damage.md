@@ -47,3 +47,37 @@ final collections. Every resolution of that segment is still checked.
 Only an incarnation's first announcer used to scan the pointers, and other publishers took over after 5 minutes. A
 shorter fixed delay would make hundreds of jobs repeat any scan that takes longer than it. A lease that the scan renews
 tells a slow rebuild from an abandoned one, so the delay is now 4 s.
+
+## Exact rules in 0.6.0
+
+The details behind docs/storage.md.
+
+| Activity | Behaviour |
+| --- | --- |
+| Announcing | A process combines concurrent announcements into one CAS. One that loses the CAS posts hints under `catalog/pending/`, and the next winner announces them too; a busy process lists them every second. For any other change of the head, a process that has lost four times pauses the announcers, each for up to 5 s. |
+| Compaction | A publisher or collector writes a new snapshot after 128 changes that span a minute. In a bulk load it waits for 2,048 changes or 1/64 of the catalog, whichever is more. |
+| Trimming | The log keeps the changes since the snapshot, the last 64, and those of the last 5 s up to 16,384. Only a reader that falls further behind reads the snapshot again. |
+| Tail | A log of 256 changes or more gets a copy of its last 1-2 s, and of at least 64 changes. A reader polls that instead of the head while it leads from the reader's position to the guard's. |
+| Rebuild | A missing or corrupt head is replaced by a new incarnation that accepts announcements, and is then filled from the pointers. Readers read pointers meanwhile. |
+
+The writer service checks the head every second, and every publish and collection checks it too. One process scans
+the pointers under a lease; if it stops for 4 s, the next publisher or writer takes over. A damaged snapshot, which only
+starting readers need, is found by the next collection or compaction.
+
+A pointer that is damaged during a rebuild gets an entry with version 2^63 - 1, which means unknown. Readers resolve
+that segment by pointer reads, so only its queries fail, with `corrupt_data`, until the pointer is repaired. The
+repair then rebuilds the catalog. Until that, listings omit the segment or show the last version that the reader
+knew. More than 4,096 damaged pointers fail the rebuild.
+
+### The head guard
+
+An old head can return: someone restores `catalog/head` or all of `catalog/`, or a stalled write recreates a deleted
+head on a store such as MinIO, where `If-Match` creates a missing key. `guard/catalog-head` exposes both.
+
+- A publisher moves the guard to the head's position by CAS before it acknowledges.
+- Each poll reads the guard and then the head or its tail.
+- A head that does not continue the guard's position counts as corrupt, so it is not served and is rebuilt. So does one
+  whose snapshot the collector may have deleted, and one whose guard is missing or corrupt.
+
+Release 0.2.0 wrote unguarded heads on S3. Readers accept one only while the bucket has no guard. The first writer,
+publisher or collector of a later release adds the guard without a rebuild.

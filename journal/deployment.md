@@ -36,3 +36,16 @@ The tool commands moved to a module of their own, and `Main` registers the comma
 The checks took about 11 minutes in sequence on 32 cores, mostly waiting. Lanes take checks from one queue, on disjoint
 cores. A copy of the tree for each lane would repeat the compilation, so they share one build, and a Maven profile turns off
 the steps that write to it. Package managers run under a lock.
+
+## Exact rules in 0.6.0
+
+The details behind docs/security.md.
+
+Readers, writers and Java clients check their token, certificate, key and CA files every second, and log `Reloaded` after
+a change. If a file is missing, empty or malformed, or a key does not match its certificate, they log a warning and keep
+the previous content. Certificates apply to new connections. The store's `AWS_CA_BUNDLE` is checked at each handshake instead.
+
+Changed rights apply from the next request of an open connection, but a running export or upload continues. If its token is removed, a RESP connection gets `-NOAUTH` until it sends `AUTH` again.
+A native connection is closed, and the peer or Java client reconnects with its current token.
+
+A reader logs `rejected this process's token` or `TLS failed`, with the peer's address, at most every 10 s.

@@ -66,3 +66,14 @@ so the history says which loads a version holds, and the checker computes every 
 `@latest` is checked on this segment only, right after each acknowledgement. In the common query stream it would make readers switch, and so hide one that stays stale.
 
 With the other callers' 4 s timeout, a short run on two cores acknowledged only 5 of 70 calls: the store is never free of faults. With 30 s for most calls, and loads until the run ends, it was 181 of 221.
+
+## Exact rules in 0.6.0
+
+The details behind docs/event-time.md.
+
+A time is RFC 3339 with an offset, after 1970, and counts in microseconds. These loads conflict with nothing but a base that they name, and fail
+after a deletion that follows their start version. `superseded_count` is the number of the request's events that a greater time had already overruled.
+Without a load id, a refusal does not bind other copies of the request.
+
+- An event in order costs no extra request. A late load reads two objects for each version that has a later event, 128 at a time, while other updates continue.
+  An event from before the latest replacement reads none. One that needs a lost record gets `invalid_argument`, and one that is older than the kept updates `version_expired`.

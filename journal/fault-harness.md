@@ -393,3 +393,72 @@ open connections, two loops reordered 10 of 20 pairs, and one loop none. The rul
 after the call began. One removed an id whose addition was sent 0.8 s after the call, and acknowledged before its first attempt.
 A writer was paused, so the client most likely used `age_ms`, which compares the clocks that the harness skews. The caller was still
 waiting, and a plain request may do the same, so the report counts such removals and `docs/guarantees.md` states the limit.
+
+## Exact rules in 0.6.0
+
+The details behind docs/guarantees.md.
+
+```sh
+sudo apt-get install libfaketime                            # or set ROOST_FAKETIME_LIBRARY to libfaketimeMT.so.1
+pip install httpx                                           # or name another interpreter with --python or ROOST_PYTHON
+bin/roost fault-test                                        # every fault at least once, about 4 minutes on 7 cores
+bin/roost fault-test --tls --duration 30m --rate 30000      # TLS on every connection to a Roost process
+bin/roost fault-test --scenario writes                      # P11-P16 alone, under faults of the store and the writers
+bin/roost fault-test --scenario outage --duration 2m        # readers resume within 2 s, and their warm caches fetch nothing
+bin/roost fault-test --scenario lossy --duration 2m         # under 0.01% of checks fail with 5% of responses lost or throttled
+bin/roost fault-test --scenario fleet                       # one planner and normal misses within 30 s of each fault; 9 minutes
+```
+
+It needs Linux. It starts the test store, three 512 MiB readers in two zones and two writers as processes.
+
+- Queries of every kind go through the Java client, HTTP and RESP. Some pin versions, lack a token, or pause past the retention time.
+- Loads of every kind race through the writers, the command line, the library and the Python client.
+- A balancer resends loads and policy changes after a timeout or an error, and delivers stalled copies after a refusal, a cancellation or an opposite
+  load. Callers also close their connections, and leave out preconditions.
+- Late and repeated events, updates and exports go to a segment with event time. Checks with `@latest` follow each acknowledgement.
+- `roost backup` runs throughout, and is sometimes killed. Each result is restored, verified and read.
+- At the end it kills every process, restarts the store and the readers, and reads every id and every history.
+
+| Target | Faults. One from each row can be active at once. |
+| --- | --- |
+| Store | Kill, pause, clock jumps, rate and bandwidth limits, an outage for all clients, one reader or one writer, a damaged object, one failing step of every publish, and each injected fault on 5-50% of requests |
+| Readers | Kill, drain, pause, clock jumps of up to 30 days, no peers, floods, clients that stop reading, a start on a restored catalog |
+| Fleet | A split, two planners, a damaged lease or assignment |
+| Disk caches | Flipped bits, torn, truncated or misplaced pages, failing or hanging reads and writes, a deleted or locked directory |
+| Writers | Kill, drain, pause past the grace period, clock jumps |
+| Balancer | A cut path to one writer, which delivers its bytes late |
+| Index of load ids | Deleted or corrupt keys |
+| Catalog | A deleted or corrupt head; `gc` and `rebuild-catalog` killed or paused |
+| Pointers | Restored by 1 or 10 versions, deleted or corrupt, and then `roost repair` |
+
+Every request and response goes into a trace. A checker that imports no product code computes each version's ids from the callers'
+requests, and compares every answer and error with the promises. An error needs its documented cause. The run also fails if it never reached one of the situations
+of P11-P16 that the report counts, such as a stalled copy of each kind of load.
+
+The command exits with 1 on a violation, and leaves the trace and logs in `--output-directory`. `--check DIR` checks a trace again. `--seed` fixes the data and the order
+of faults, but not the timing. A run under 20 minutes speeds up the retention clocks of three quarters of the segments, so that it reaches garbage collection.
+The promises are checked at any machine speed. Coverage, recovery times and the last three scenarios need enough free CPU.
+
+### Tests of each promise
+
+| # | Mechanism | Tests besides the fault test |
+| --- | --- | --- |
+| P1 | The publisher uploads, swaps the pointer and announces the version first. Without proof of either outcome it reports `outcome_unknown`. | `PublisherTest`, `StorageSimulationTest` |
+| P2 | Objects are immutable and complete before a pointer names them. Deletions and rollbacks are new versions. A damaged pointer stops its segment until it is repaired. | `PointerDamageTest`, `VersionResolverTest` |
+| P3 | The pointer changes only by compare-and-swap. The load id in the history decides who won. | `ConcurrentPublishTest` |
+| P4 | One reader resolves each name once. Peer requests, retries and cursors carry those versions. | `CheckEngineTest`, `ScanPropertyTest`, `ScanFailoverTest` |
+| P5 | A checksum chain runs from the pointer to each page. Bytes are verified before they are used or cached. | `CorruptionTest`, `SegmentCacheTest` |
+| P6 | A catalog poll counts for 1.9 s from when it was sent. Warming delays a switch by at most 1.7 s. | `VersionResolverTest`, `CatalogTest` |
+| P7 | A reader that lacks the version in `name@>=N~TAG` reads the pointer, and compares the tag. The clients and cursors carry both. | `VersionTagTest`, `RoostClientTest` |
+| P8 | Every query needs a valid poll, even for cached or pinned data. | `VersionResolverTest`, `ReaderServerTest` |
+| P9 | Queries reserve from budgets before they allocate, and every queue is bounded. | `ReaderMemoryProcessTest`, `ConnectionLimitsTest` |
+| P10 | Retention must pass on the store's clock and on the collectors' wall and monotonic clocks. A missing object is `version_expired`. | `GarbageCollectorTest`, `ScanRetentionTest` |
+| P11 | A rollback applies later updates again. Other loads conflict with what they would undo. A replacement that drops ids after an addition also needs `allow_removals` or a base. | `UpdateRulesTest`, `LoadStartTest` |
+| P12 | Only a caller knows whether its request is new and what it has seen. The command line and the clients supply these. | `SegmentEndpointsTest` |
+| P13 | Each attempt looks for its load id in the history. A refusal or cancellation is stored, and the pointer's revision raised, before it is reported. | `AbortTest`, `StorageSimulationTest` |
+| P14 | Every change writes a new revision by compare-and-swap, even with the same values. | `PolicyChangeTest` |
+| P15 | `roost backup` copies and verifies each pointer's object and history, and writes its manifest last. | `BackupTest`, `BackupRestoreTest` |
+| P16 | Each version records the events that it applied, and the greatest time so far. A late load reads the later ones. | `EventTimeTest` |
+
+- P6 applies when a query arrives. P8 applies again when a miss or a scan ends, when a RESP reply leaves its queue,
+  and before each chunk of an export or page. Bytes that are already in a socket can arrive later.

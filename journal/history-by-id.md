@@ -71,3 +71,19 @@ An update's age on the store's clock is that of its ids. Its record is written a
 
 Timers are in the collector's memory. It reads a pointer after each change, and 1,024 idle ones in each run. Timer keys in the store would let a new collector find every due segment at once, for a PUT
 with each version of a temporary segment. Not built.
+
+## Exact rules in 0.6.0
+
+The details behind docs/id-history.md.
+
+It lists, newest first, each load that named the id, whether or not that changed its membership, and each version that is no update.
+`GET /v1/segments/NAME/history?id=7` on a writer, `--json` and Python's `get_id_history` give the same with `first_version`. A page's `limit` counts versions.
+
+A combined version of an earlier release shows only its net effect, under the version's own load id.
+Collections index the updates, so a look-up reads one page for 256 versions. Until then, as after an upgrade or a restore, it reads two objects for each version.
+
+| Request | Result |
+| --- | --- |
+| A removal whose start version precedes a deleted addition, or a rollback whose start version precedes any deleted update | `version_expired`. Decide again, with a new start version. |
+| An event or export that is older than a deleted event, and not older than the latest export | `version_expired`, for its whole request |
+| `roost repair` from an object that is older than a deleted update | It asks for `--object`. So keep updates for longer than your oldest backup. |

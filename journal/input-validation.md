@@ -128,3 +128,130 @@ thread. Three such threads waited in or for zstd's class initializers, which pin
 was loading the native library waited for a jar's monitor, as did virtual threads that no carrier could run.
 Parts are now always read on platform threads. A new thread per part cost about 0.9 s of system time per 2,000 files,
 and a pool about 0.4 s.
+
+## Exact rules in 0.6.0
+
+The details behind docs/inputs.md.
+
+| Extension | Content |
+| --- | --- |
+| `.txt` | One id per line, or tab-separated columns. A tab around a single id is padding, unless `--column` is given and the first line has a tab. The default for pipes and `-`. |
+| `.csv`, `.tsv` | One column, or several with `--column`. CSV may use a comma, semicolon, tab, `\|` or Hive's `\x01`, or start with Excel's `sep=;`. |
+| `.parquet` | A column of integers, strings of digits, or whole numbers as DECIMAL, DOUBLE or FLOAT (below 2^24). Uncompressed, snappy, gzip, zstd or LZ4; not Brotli. A file is also recognised without the extension. |
+| `.roaring` | One 32-bit portable Roaring bitmap |
+| Any of these plus `.gz` or `.zst` | Concatenated members are read, but concatenated Parquet or Roaring files are refused. Compression is also detected without the extension. |
+
+### Values
+
+Text is UTF-8, or UTF-16 with a byte order mark. CR or CRLF, double quotes, spaces, leading zeros and a spreadsheet's
+empty columns change nothing. Blank rows are skipped. `11.0`, `1.10e+01` and `="11"` are the id 11. These fail the load:
+
+- A negative, oversized, fractional, null or empty id.
+- An exponent that omits digits, such as `1.23E+09` or `1e+05`, since the id may have been rounded.
+- A separator, including `1.000`, which may be 1 or 1000.
+- A comment below the header, or a row with too few or too many fields.
+- A row with a field that starts with `Total`, `Sum` or `Count`, whose id is the sum or number of the ids above it. If the
+  row is data, pass `--no-totals`. It loads without that if it repeats the previous id, or lies within consecutive ids. A
+  name such as `Total Wine` also loads above other data rows, if it is in the first two rows or follows the preceding id.
+- These rows of a table with several columns, unless you pass `--no-totals`. Rows such as `Average` or `Max` directly above them are left out of the comparison.
+  - With any label, the sum of three or more ids above it, if that is at least 1,000.
+  - With any label, a final count of three or more ids, if it is under a tenth of each.
+  - A final `Average`, `Avg` or `Mean` whose id is the rounded mean.
+- In a CSV or TSV with one column, a final id that is such a sum, unless you pass `--no-totals`. A job's parts, such as `part-00000.csv`, are not checked.
+- A single row with an id in every field (`11,22,33`), unless `--no-header` confirms that it is a table.
+
+### Headers
+
+Naming the column is the safest choice. `--column user_id` finds the header below up to 50 title lines, and with it
+the delimiter. A line above the header that has an id in any field, even `Exported January 8, 2027`, needs
+`--skip-lines`. A one-column part may lack the header, unless `--header` declares it. Without a name:
+
+| First row | Read as |
+| --- | --- |
+| Has a name such as `id`, `user_id` or `CustomerId` in the id column | A header |
+| Is any other single word in a CSV or TSV, except a placeholder such as `NULL` or `unknown`, or an id after a damaged byte order mark | A header |
+| Has `0` in the id column, or is like `0,1,2` or `index,0,1`, since pandas numbers unnamed columns | Refused without `--header` or `--no-header`. In text, a first line `0` is an id. |
+| Has another word in the id column, or is a single word in text | Refused without `--header` |
+
+Every part may have the header, and concatenated files may repeat a header that is named, declared or like `user_id`.
+Parts whose headers or Parquet columns have different names are refused. So is a row that equals a numeric header such
+as `0`. If that row is an id, pass `--no-header --skip-lines 1`.
+
+### Data frames
+
+A data frame's index may hold the ids, as after `set_index` or `value_counts`. So only pandas' default index, unnamed and
+0, 1, 2 and so on, is ignored: in CSV before a column with a name such as `user_id`, and in Parquet's metadata. With any
+other index, such as a filtered frame's or R's row names, or with over 256 KiB of pandas metadata, pass `--column`.
+
+To load the index itself from CSV, pass `--column 1 --header`. For Parquet, call `reset_index()` before the export.
+
+### Quoting
+
+| `--quoting` | Convention | Written by |
+| --- | --- | --- |
+| `standard` | RFC 4180: `"a ""b"", c"` | Most programs |
+| `backslash` | `"a \"b\", c"`. Outside quotes, a backslash is an ordinary character. | Spark; MySQL with `ENCLOSED BY` |
+| `none` | Quotes and backslashes are ordinary characters | `psql -A`; also reads PostgreSQL's text format |
+| `escaped` | `a "b"\, c`, and a backslash before a line break. A lone CR below the first row is data if that row ends in LF. | MySQL's `INTO OUTFILE` |
+
+Without the option, a table that any of these wrote loads exactly or is refused. It is refused if:
+
+- Two conventions fit a row or the whole table, and find different ids. So `--column 3` needs the option if every row is like `"Doe, J",42,7`.
+- A row has the right number of fields only under a convention that shifts its id column.
+- A field includes a line that looks like a row.
+- There is no header, and a line break in the first row could be part of a MySQL field. For a lone CR, `escaped` fails too: export with a header row.
+- A field starts with a quote that is never closed, as in a truncated file.
+
+With `backslash`, the load fails if a part's rows are all valid, but have other ids, when a backslash outside quotes is an escape. `C:\,11,7` is such a part.
+Pass `escaped` for a MySQL export. For Spark's, export with `quoteAll`, or pass `standard` if no field contains a quote.
+
+### Directories and prefixes
+
+These are read recursively and in parallel. Names that start with `.` or `_` or end in `.crc` or `.csv.metadata`
+are skipped. A partition such as `_day=1` is read. The load fails on:
+
+| Finding | What to do |
+| --- | --- |
+| A Delta, Hudi, Iceberg or Spark streaming table at any depth, or a partition or file of one. Its files include deleted rows. | Query the table, and export the ids to a separate directory |
+| A staging directory such as `_temporary`, without a `_SUCCESS` written after the parts, also above a partition | Wait for the job, or export again |
+| A part that a Databricks commit removed, that one added but is missing, or whose transaction is unfinished | Export to an empty directory |
+| Parts that differ from the list in any Hadoop `_SUCCESS`, Parquet `_metadata`, Redshift `manifest` or Athena `-manifest.csv`, or other parts beside an Athena result that has a `.csv.metadata` | Export to an empty directory, or pass each part as an INPUT |
+| A part whose length differs from its Redshift manifest's, or a truncated JSON or Parquet manifest | Copy or export it again |
+| A part that differs from Hadoop's `.NAME.crc` beside it, or such a file without its part | Copy or export it again. If you changed the part, delete the `.crc` file. |
+| A partition that could hold the ids | Pass `--column`, or export without partitioning by the ids |
+| A part of unknown format | Pass `--format` |
+| A part that changes while it is read | Load again |
+
+A partition is also compared with a `_SUCCESS`, `_metadata` or `manifest` above it that lists any of its parts.
+Finding a table or a manifest above an `s3://` input needs permission to list the table's prefix.
+
+### Partitions
+
+A directory `key=value` is a column of the parts below it, and so is any directory above pyarrow's `part-0.parquet` or `part-0.csv`. In an INPUT's own
+path, that applies from a wildcard on, and to the partitions that end the path. If such a value is an id, the load needs `--column`, unless a name settles it:
+
+| Name | Example |
+| --- | --- |
+| The parts' column is `user_id` or `uid`, and the key is not | `account_id=7/` above `user_id` |
+| The parts' column names a person, and the key names neither a person nor an id | `store=7/` above `customer_id` |
+| The key names a time, a region or a shard, or the value is a date from 2010 to 2039 | `day=7/`, `bucket=3/`, `20270109/`, `2027/1/9/` |
+
+### Checksums
+
+Roost verifies the checksums of gzip, zstd, Parquet pages and Hadoop. It downloads every `s3://` part in full, Parquet too, and
+compares it with the store's CRC-64/NVME, CRC-32, CRC-32C, SHA-256, SHA-1 or MD5 ETag. The checksum of a multipart upload may take
+one HEAD for each uploaded part.
+
+An object has no usable checksum if it was uploaded without one under SSE-KMS or SSE-C, or in parts to a store that ignores
+`partNumber`. It is read twice instead, which detects damage in transit, but not the same wrong bytes in both responses.
+The random ETags of `minio --no-compat` look like those of damaged objects, so upload inputs to it with a checksum.
+
+### `publish-all`
+
+`publish-all DIRECTORY` publishes each file as the segment named by its stem (`vip.csv.gz` and `vip.snappy.parquet`
+are `vip`), and each subdirectory of parts as the segment of that name. It validates all names and formats first.
+It also removes `.dat`, `.text`, `.tab`, `.psv`, `.lst`, `.bin`, `.pq`, `.pqt`, `.parq`, `.rbm` and any suffix in `--extension`, and
+refuses another last suffix, since `opted-out.eu` could name two segments. DIRECTORY must be local.
+An invalid file or subdirectory fails only its own segment and the exit code; a store failure or an unknown outcome stops further loads.
+With `--load-id`, a second run publishes only what is missing, and conflicts where another load came between the runs. `--add` adds each input to its segment, which must exist.
+`--allow-removals NAME,...` applies to the named segments, and to all if it names none.

@@ -125,3 +125,17 @@ The host was contended in both slow runs.
 
 Between 11b557a and c29f305, p99 went from 4.3, 5.2 and 9.0 s to 2.7, 3.1 and 4.0 s, and the slowest removal from 3.0-6.1 s to 2.4-2.5 s. CPU time stayed within noise.
 The gain was not divided among the fixes, which include [combined removals](removal-never-combined.md).
+
+## Exact rules in 0.6.0
+
+The details behind docs/loading.md.
+
+The command line, the Python client and `Publisher` select the latest version whose loads were all provably sent before the call.
+A proof comes from the client having read or published the version, or from the send time that each version records on monotonic clocks.
+A version without one counts as later. So a load whose first read stalls can get `conflict` from another machine's version of the 3 s before it.
+
+No proof exists if the process had not seen another machine's version before the call, as with every command, or if that version's load took under 100 ms.
+It then counts as earlier only if both the wall clocks and the store's clock say so, to within 100 ms. That is wrong only if the wall clocks
+differ and the store's clock jumps too, during the load or in the minute before it. A version that a repair or a release before 0.5.0 wrote has no time
+on the store's clock, and can pass for earlier if its publisher's clock was up to 3 s behind, or by any amount while `guard/conditions` is missing or under 30 s old.
+`--start-version` needs no clock.

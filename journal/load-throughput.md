@@ -102,3 +102,14 @@ buffers per thread, and each of the 8 part threads had decoded a page. Short-liv
 - In a 3.6 s text load, the 8 workers waited 3.5 s in all for `LineReader`'s sequential read.
 - One CSV file with several columns uses one core. An unusual row, such as one with a line break in a field, takes
   the slower general parser: see [input-validation.md](input-validation.md).
+
+## Exact rules in 0.6.0
+
+The details behind the limits in docs/loading.md.
+
+- A decoded Parquet page may take half of the heap, and a footer 1/16 of it. Writers default to pages of about 1 MB.
+- `publish-all` and `writer` have a 3 GiB heap, plus up to 1.5 GiB for base versions. Loads of over about 20
+  million rows run one at a time while smaller ones continue. Start more writers to run more of them. A writer whose heap is exhausted exits with 3.
+
+- A line of one id may have 64 KiB, as may the first line of a CSV. A CSV row may have 4 MiB.
+- A zstd window may have 128 MiB, which excludes `zstd --long=28` and above. Such parts are read one at a time.

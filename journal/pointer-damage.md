@@ -94,3 +94,59 @@ fault run and a build on other cores. The others ran three times per commit in t
 | `csv` | 5.18, 5.22, 5.02 | 5.72, 6.28, 5.94 |
 
 A new segment now takes five PUTs instead of two, plus the reads of its evidence. Nothing has been tried to reduce that.
+
+## Exact rules in 0.6.0
+
+The details behind docs/storage.md and docs/administration.md.
+
+A pointer is damaged if it is corrupt, or if it is missing or old according to this evidence:
+
+| Evidence | Shows damage if |
+| --- | --- |
+| History | The next version has a record, or the current version's record names another load or object |
+| Settings | They have a later epoch, policy or abort. This alone does not stop queries. |
+| Catalog | It has a later version, or another object for a version |
+| Objects and marks | They belong to a later epoch, or show that a later version was committed. An object without a pointer counts unless a complete catalog lacks the segment, which `gc` and `rebuild-catalog` record as initial settings. |
+
+A concurrent publish is never taken for damage: the pointer is read again after the evidence, and must be unchanged.
+Publishes, deletes, rollbacks and policy changes of a damaged segment fail with `corrupt_data`, and a load that had sent
+its CAS gets `outcome_unknown`. The collector leaves its objects alone. Readers keep serving the catalog's version until
+they need the pointer, and then refuse the segment. `roost repair` ends all this.
+
+Release 0.2.0 wrote no record for the last 8 versions. The next collection or publish adds them. Until then the
+catalog is the evidence, and `gc` and `rebuild-catalog` copy a damaged segment's entry to the history. If the catalog
+is lost in that period too, the last version looks like an abandoned upload. The segment then counts as damaged, and its repair requires `--object`.
+That also holds for an upload after a version of 0.3.0, which 0.2.0 may have followed, until a collection or publish writes the segment's
+key under `guard/upgraded/`. From then on `verify` only warns of such an upload, and collections keep it until the next publish.
+
+### Repairs
+
+| Outcome | Meaning |
+| --- | --- |
+| `intact` | The segment was not damaged, or another process repaired it. `--object` was not used. |
+| `restored` | The pointer and the history describe the latest version again, with the latest policy. |
+| `recomputed` | The latest object was computed from an intact version and the recorded updates, matched its checksum and was written again. No version or load changed. |
+| `republished` | The ids of `--object` were copied to a new version. So were the latest ids if a later number may have been used, one number had two objects, or a load follows a `lost` version. |
+
+`--from LOCATION` also takes the intact version from a backup. Without one, a replacement or an update of over 2^20 ids cannot be recomputed.
+A segment without additions since its last `--allow-removals` can simply be published again.
+
+If the latest version cannot be recomputed or has no record, the repair fails and lists the segment's objects. `--object KEY` publishes one's ids, and
+`--object none` a tombstone. Either declares the later loads lost, as a rollback does: repeats of additions apply again, and repeats of other loads get `conflict`.
+After `none` or an object without a record, that holds for all loads. `--object` also publishes an unrecorded version of release 0.2.0.
+It gets `conflict` if another process repairs the segment first.
+
+A history record and its load key are written from each other. If both are missing, the version becomes `lost`: a query that pins it gets `version_expired`,
+and no earlier load counts as applied. Restore a corrupt record without a copy from bucket versioning, or delete it to accept that.
+
+If the pointer and `settings/NAME` are both missing or corrupt, the policy is lost. The repair then warns, and sets `--max-removed-share 0 --retention 3650d`
+until you set the intended policy. Release 0.2.0 wrote no settings.
+
+`verify` reports a key as corrupt only if 32 reads over 2 s fail alike, and the bytes match the store's own checksum. Other failed reads were damaged in transit, and
+end in `store_unavailable`. If another network path gives the same result, the store's disk is damaged: run `roost repair`, after saving and deleting the key unless it is under `data/`.
+With SSE-KMS or SSE-C the store has no usable checksum, so try another path before you pass `--object`.
+
+A damaged key under `history/NAME/combined/` is only a warning: later additions write it again.
+
+`gc` and `verify` report unavailable keys of a reachable store with their segments. After one has failed for 30 s, others get at most four attempts.
+If a whole top-level directory, such as `history/`, has not answered for that long, its other keys fail at once.

@@ -95,3 +95,43 @@ temporary disk space, and parsing no longer overlaps the transfer.
 
 `publish --from-query` asks a reader. The writer evaluates from the store instead, with the same chunk evaluator, so it
 needs no reader address, read token or trust store, and cannot read a stale version.
+
+## Exact rules in 0.6.0
+
+The details behind docs/storage.md.
+
+Additions that name no base, a writer's removals and rollbacks repeat the steps above until they win. They move to a newer base only after proof
+that the earlier attempt can never commit. Before each attempt they check the versions since their start:
+a load id that appears there is a repeat, and some versions fail the load.
+
+One version can hold any mix of additions and removals. Each gets the conflict or guard result that it would get if they were published one by one.
+The version has a generated load id, and its note `roost.combined_loads` has a line feed, the load id, a tab and the `update` summary for each, in order, up to 192 KiB.
+Its recorded ids are their net effect. Up to release 0.5.0, a version's one removal gave it its load id and was not in that note.
+
+A collection gives combined load ids their keys under `additions/`, 256 versions at a time, and records its progress in `keyed-versions`.
+A second pass, 12 to 24 hours later, writes missing keys and extends `audited-versions`, which thus holds in any backup that took under 12 hours.
+For recent ones, a look-up uses blocks of their hashes for aligned ranges of 16, 256 and
+4,096 versions, and confirms a match in the version's record. Publishers build blocks that are missing, corrupt or lack their last version's record from the
+history, and skip the look-up only if the links show that the segment never had an addition or a combined version. A block of 4,096 is ignored once its latest record is 25 hours old by both the local and the store's clock, unless `audited-versions` ends before it.
+A publisher holds 8 bytes per load id of the other blocks: 216 MB at 300 additions a second.
+
+Additions, rollbacks and everything in a writer's queue first take a ticket: the next unclaimed version number. The holder
+waits until the pointer reaches the number before it. If the pointer stands still for twice the predecessor's last
+publish time (0.5 to 15 s), the holder goes ahead. A process that has lost twice by outlasting its timeout extends it to twice its attempt's time, up to 50 s.
+The lock only prevents starvation and wasted uploads; the pointer's
+CAS still decides. A writer starts its next version from memory while the last is announced.
+
+Writers forward updates of up to 1 MiB. The key `catalog/leaders/<segment>` holds the address at which a client reached the leader, and with TLS the only certificate to trust.
+
+### A stream with removals, before the hot-list pipeline
+
+`bin/roost bench-unsubscribe --seed 43 --kills 0 --seconds 20 --removal-rate 50` sends 300 one-id additions and 50 removals a second to a 50-million-id list
+through two writers. It needs 5 GB of disk. These runs had a 32-core AMD EPYC VM, and a store with 20-80 ms and 90 MB/s a connection. None had a conflict or lost an update.
+
+| Run | Addition acknowledged, p99 | On all three readers, p50 / p99 | Removal, p99 |
+| ---: | --- | --- | --- |
+| 1 | 2.69 s | 3.10 / 4.16 s | 3.00 s |
+| 2 | 2.80 s | 3.20 / 4.27 s | 3.09 s |
+| 3 | 2.67 s | 3.14 / 4.12 s | 2.97 s |
+
+Run two writers: the restart of a single one raised that p99 to about 11 s.

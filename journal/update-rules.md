@@ -138,3 +138,59 @@ the read takes up to 160 ms, and no threshold is provably shorter than an additi
 That commit lacked the catalog read after the swap. With it and with one event loop (773bfe5, `--seed 42`), p50 was 1.44, 1.47
 and 1.46 s against 1.50, 1.40 and 1.45 s, and p99 on every reader 3.69, 4.13 and 3.82 s against 4.07, 3.67 and 3.98 s.
 An update costs one more PUT.
+
+## Exact rules in 0.6.0
+
+The details behind docs/loading.md and docs/storage.md.
+
+A removal also conflicts when the check is too costly or impossible: after more than 1,024 versions, and after an
+addition that had over 1,048,576 ids or that release 0.3.0 published.
+
+A load id that a rollback undid is not applied again if it names an old base. An undone load with `--allow-removals` does not reset the guard.
+An export's empty part passes the guard on empty input beside a part with ids and the same columns.
+A query load is refused unless the store has the objects that the reader used, and gets the notes `query` and `source_versions`.
+`--note` refuses the names that Roost writes, such as `rollback_of` and `roost.*`.
+A writer that sees a closed connection drops a removal, rollback, deletion or policy change, but the caller cannot rely on that.
+
+`--dry-run` reads the input, applies the guards and writes nothing. It prints how many ids would be added and
+removed, with the smallest 20 of each, and exits with 4 if a guard would refuse the load. A conflict or a reused load id fails it as it
+would the load, and a repeat shows no changes.
+
+A page of the history with over 32 MiB of notes and combined load ids gets 400. Four such requests run at a time; beyond 48 requests or 32 MiB in all, they get 429.
+
+### Publishing
+
+1. Read the pointer and verify it. The start version is the base, unless the caller names one.
+2. Look for an abort and apply the guards. For a new segment, create a pointer at version 0.
+3. Upload the object for version base + 1 under the pointer's epoch. Meanwhile, archive the record that the new version
+   will drop from the pointer, and store an update's ids.
+4. CAS the pointer. This is the commit point.
+5. Check that the catalog has no other object for that version, and write the version's record with `If-None-Match`.
+6. Announce the version in the catalog head, then acknowledge.
+
+Before its first conditional write, each publisher, collector, rebuild and repair sends a wrong `If-Match` and a wrong
+`If-None-Match`. The first to use an endpoint also sends a right `If-Match`. If the store gets one wrong, the operation fails with `internal` and publishes nothing.
+
+A failed CAS may have been applied, so the publisher reads the history and looks at the load id of version base + 1.
+Each step is retried for 30 s.
+
+It reports `conflict` only if another load holds that version, and `outcome_unknown` while it cannot tell.
+
+A repeat with other content fails with `invalid_argument`. Content is compared by length, cardinality, key range and the root CRC32C,
+which detects mistakes but not forgery. A rollback is compared by its target, an update by its `update` note (count and checksum of the added and the removed ids),
+and a query load by its query, so their repeats work after the sources have been collected.
+
+A repeat verifies the current object first. While that is missing or corrupt, as after a restore, it gets `outcome_unknown`.
+A replacement or deletion of such an object gets `corrupt_data` if it holds additions, until its repair.
+
+A rollback that passes updates after its start version S applies their recorded ids to its copy, and has the note `roost.reapplied_after=S`. Those updates do not count as undone.
+
+### History links
+
+The note `roost.links` has six version numbers: for the latest earlier addition, version that is no update, load with
+`allow_removals`, rollback, deletion, and combined version without an addition (absent up to 0.5.0). No version between a link and its record is of that kind, and 0 means none. So the
+guard, the rules of queued loads and the test for an undone load need few reads or none, however long the history is.
+
+A record without the note, from a repair or an earlier release, links to its predecessor. The first search reads such records,
+at most 256 at a time in a process, and the next version's links keep the result. 20,000 such versions delayed one load by 9-16 s
+at 20-80 ms of store latency. For the guard, a lost or damaged record counts as an addition.
