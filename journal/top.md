@@ -33,9 +33,16 @@ Misses per second, one run each. Nothing was tuned to these runs. The simulated 
 | | 105 | 185 | 196 | 246 |
 | | 210 | 40.7 | 47.0 | 39.2 |
 | | 420 | 10.8 | 11.0 | |
+| Simulated, `--variant drifting --seed 9` | 105 | 216 | | 253 |
+| | 210 | 49.7 | 54.7 | |
+| Simulated, tenants | 50 | 57.8 | | 51.3 |
+| | 100 | 51.0 | **33.0** | |
 | Real | 15.9 | 167 | | 162 |
 | | 31.7 | 52 | 52.4 | 47.4 |
 | | 63.5 | 0 | 0 | |
+
+The tenants' runs are `--scale peak-local --segments 20000 --tenants 40 --seed 9 --rate 3000 --publishes-per-hour 7200 --warm-up 300`. That estimate is 35% too low.
+Memory hardly limits this workload, and the model presumably credits pages that prefetch would not load even into free memory; that was not confirmed.
 
 The real runs had two reader processes, 603 segments of 186 MB and 1,000 checks/s: 9% on three large segments, and the rest by Zipf's law. The figures are from the
 fourth minute, and the misses from `/metrics`. In the smallest cache the three large segments led the list, with 70 of the misses. After two minutes the estimate was still 80,
