@@ -80,6 +80,19 @@ What remains is demand: misses take all the store's requests until the last fail
 
 One of 90 simulated restarts also left a ready reader with 62 misses a second too many. It had answered for a peer that started 5 s later, and the counts of those pages kept its own out for 10 s. A change of members now clears them.
 
+## 200 readers under 20,000 GET/s
+
+`roost bench-cache --scale full --cache 3300MiB --sampled-readers 6 --duration 60`, one simulated run each. The lowest possible misses are 0.38%.
+
+| | Last failed check, s | Failed | Misses by 10 s, % |
+| --- | ---: | ---: | --- |
+| First start (`--warm-up 0`, seed 9303) | 5 | 0.002% | 8.2, 3.1, 2.5, 2.3, 2.1, 1.8 |
+| Restart (`--warm-up 90 --restart`, seed 9301), before equal limits | 28 | 10.1% | 69, 26, 7.0, 4.0, 2.3, 2.0 |
+| After them | 21 | 7.6% | 67, 18, 5.7, 2.8, 1.9, 1.8 |
+
+The fleet recovers, but a restart misses both its targets, and is worse than a first start. 72% of its misses need a directory first. The model may cause that, since a modelled peer gives no directory or page
+until it is ready; I did not find out. The caches are a third full after a minute.
+
 ## Results
 
 `rack` with 100 GET/s a reader, seeds 6420-6425, with the token cost and while readers never bypassed each other. Three of the six runs had a busy host.
