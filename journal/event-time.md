@@ -67,6 +67,8 @@ so the history says which loads a version holds, and the checker computes every 
 
 With the other callers' 4 s timeout, a short run on two cores acknowledged only 5 of 70 calls: the store is never free of faults. With 30 s for most calls, and loads until the run ends, it was 181 of 221.
 
+A run with two planted faults found both: plain checks in place of `@latest` missed an acknowledgement in 321 of 342 answers, and events that ignored the latest export gave 85 wrong reads.
+
 ## Exact rules in 0.6.0
 
 The details behind docs/event-time.md.

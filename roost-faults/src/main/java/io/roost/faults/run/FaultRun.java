@@ -190,13 +190,14 @@ public final class FaultRun {
       var clients =
           new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace);
       var updates = new UpdateLoad(clients, updateRandom);
+      var indexFaults = new LoadIndexFaults(testbed, updateRandom);
       var events = new EventTimeLoad(clients, settings.seed() + 6);
       try (events;
           var eventTasks = new TaskGroup()) {
         events.startLoads(eventTasks);
         try (var updateTasks = new TaskGroup()) {
           updates.startUpdates(updateTasks);
-          new LoadIndexFaults(testbed, updateRandom).startDamaging(updateTasks);
+          indexFaults.startDamaging(updateTasks);
           network.startCuttingOff(updateTasks);
           backups.startBackups(updateTasks);
           faultInjection.run();
@@ -204,7 +205,7 @@ public final class FaultRun {
         try (var finalTasks = new TaskGroup()) {
           finalTasks.startTask("last-backup", backups::runLastBackup);
           finalTasks.startTask("last-events", events::sendDirectedLoads);
-          updates.finishUpdates();
+          updates.finishUpdates(indexFaults::deleteFirstIndex);
         }
       } finally {
         // Without the histories, a crash would make every acknowledgement look lost.

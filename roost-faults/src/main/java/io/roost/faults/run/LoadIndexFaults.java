@@ -35,6 +35,19 @@ record LoadIndexFaults(Testbed testbed, SplittableRandom random) {
       throws IOException, InterruptedException {
     String segment =
         UpdateLoad.UPDATE_SEGMENTS.get(random.nextInt(UpdateLoad.UPDATE_SEGMENTS.size()));
+    damageKeys(segment, name, keyPrefix, damage);
+  }
+
+  void deleteFirstIndex() throws IOException, InterruptedException {
+    damageKeys(
+        UpdateLoad.UPDATE_SEGMENTS.getFirst(),
+        "load-index-deleted",
+        "",
+        testbed.backups::deleteObject);
+  }
+
+  private void damageKeys(String segment, String name, String keyPrefix, Consumer<String> damage)
+      throws IOException, InterruptedException {
     List<String> keys = testbed.backups.listKeys("history/" + segment + "/combined/" + keyPrefix);
     if (!keys.isEmpty()) {
       testbed.recordFault(

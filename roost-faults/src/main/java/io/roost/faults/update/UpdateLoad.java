@@ -105,13 +105,24 @@ public final class UpdateLoad {
   /**
    * Runs each directed sequence once more, so that a short run reaches every case. Call it after
    * the faults and the tasks of {@link #startUpdates} have ended.
+   *
+   * @param indexDamage deletes the index of load ids of the first of {@link #UPDATE_SEGMENTS}
    */
-  public void finishUpdates() throws IOException, InterruptedException {
+  public void finishUpdates(TaskGroup.Task indexDamage) throws IOException, InterruptedException {
     pauseAndAbandon(LoadKind.REMOVE);
     pauseAndAbandon(LoadKind.ROLLBACK);
     try (var calls = new TaskGroup()) {
       for (int index = 0; index < sequences.size(); index++) {
-        calls.startTask("updates", sequences.get(index).listDirectedSequences().get(index));
+        TaskGroup.Task sequence = sequences.get(index).listDirectedSequences().get(index);
+        boolean isFirst = index == 0;
+        calls.startTask(
+            "updates",
+            () -> {
+              sequence.run();
+              if (isFirst) {
+                sequences.getFirst().repeatAfterIndexDamage(indexDamage);
+              }
+            });
       }
       retrySequencesBySegment.forEach((segment, list) ->
           calls.startTask(

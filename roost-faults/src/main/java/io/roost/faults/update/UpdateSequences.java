@@ -29,6 +29,7 @@ final class UpdateSequences {
   private static final List<LoadKind> RANDOM_KINDS =
       List.of(ADD, ADD, ADD, REMOVE, REMOVE, REMOVE, REPLACE, QUERY, ROLLBACK);
   private static final int RANDOM_CALL_COUNT = 8;
+  private static final int SHORT_HISTORY_LENGTH = 8;
   private static final int COMBINABLE_PAIR_COUNT = 8;
 
   private static final Duration ORDERED_REQUEST_INTERVAL = Duration.ofMillis(30);
@@ -160,6 +161,22 @@ final class UpdateSequences {
       updates.add(caller.createUpdate(REMOVE, Set.of(SHARED_IDS.getFirst())));
     }
     sendWithoutWaiting(updates);
+  }
+
+  /** Repeats combined additions once they have left the short history and lost their index. */
+  void repeatAfterIndexDamage(TaskGroup.Task indexDamage) throws IOException, InterruptedException {
+    int earlierCount = caller.getRepeatableUpdates().size();
+    sendCombinableRequests();
+    List<Update> additions =
+        caller.getRepeatableUpdates().stream()
+            .skip(earlierCount)
+            .filter(update -> update.kind() == ADD)
+            .toList();
+    for (int count = 0; count < SHORT_HISTORY_LENGTH; count++) {
+      caller.callAnyClient(caller.createUpdate(ADD));
+    }
+    indexDamage.run();
+    sendWithoutWaiting(additions);
   }
 
   private void sendWithoutWaiting(List<Update> updates) throws IOException, InterruptedException {
