@@ -61,3 +61,43 @@ Large counts read 79-89 MB where 67 are needed: a scan plans on the few pages th
 their eviction discards its read-ahead. It now ignores the cache unless that holds over a tenth of an operand's needed pages.
 A run with `--seconds 1` then gave 67.2 MB and 10.8, 11.6, 12.9 and 14.1 counts/s. In that run reads stopped 261 ms after a
 cancellation, and the cached check's p99 was 6.8, 101, 68, 12 and 12 ms.
+
+## Exact rules in 0.6.0
+
+One admission controller serves all three protocols. Every refusal has the code `overloaded` and a retry hint. A check
+that the cache decides needs no admission (up to 32,768 ids times operands), and readers' control messages are never refused because of query load.
+
+| Request | Budgets, as named in refusals | It queues for |
+| --- | --- | --- |
+| Single check that waits | `checks` and `forwarded_checks` | Its `_store_reads` or `_disk_reads`, unless it joins a read in flight or only asks peers |
+| Batch | `batches` and `forwarded_batches` | The same, and `batch_probes` if it is larger than the limit above |
+| Count, page, split or export | `pending_scans`, `unsent_pages` | `scan_requests`, `exports`, `chunk_counts`, `running_scans`, `scan_windows` |
+
+- **Fair shares.** A queue alternates between clients, and admits cheap work first. A client is a Java or Python client, or else a connection.
+- **Queue delay.** A request may queue for a third of the time to its deadline, and for at most 2 s. It is refused at once if the work before it
+  would take longer. Once a queue of single checks has overflowed, its limit is 250 ms until it is empty.
+  Overloaded readers choose batches by the wall clock, so that the parts of a split batch are admitted together.
+- **Retries.** Over HTTP a refusal is sent after 100 ms, which paces clients that ignore the hint.
+- **Admitted requests finish.** A check or a batch is admitted for all its reads before the first starts, and gets the refusal of a peer.
+  A scan's queue delay is limited only before its first read.
+- **Cancellation.** A closed connection, a native CANCEL or a batch's deadline stops the request's queued work, peer requests and store reads.
+  A read continues if another request waits for it, and a single check's read gets about 300 ms to fill the cache.
+- **A busy event loop** serves connections with 8 KiB or more of requests in turns, and all others between the turns. While it is behind,
+  a fifth as many misses run, and scans run at a twentieth of their speed.
+
+Connections have limits of their own:
+
+| Condition | The reader refuses |
+| --- | --- |
+| Connection buffers are full | A connection that holds more than an equal share: the oldest if it has stalled or has had no reply for 5 s, otherwise the newest partial request. Partial TLS records and handshake messages count. |
+| The connection limit is reached: at 512MiB 16,311, or 1,631 with TLS | The first request of each further connection, except `/healthz` and up to 128 peers' reports and probes. It handles 256 at a time, and the others wait in the kernel's accept queue. While most of the 256 are taken, it closes those that are idle for 100 ms. |
+| Over 128 connections with deep backlogs make one round of an event loop last over 100 ms | A rising share of them, and all from 800 ms. Each gets one refusal with a hint of 0.5-5 s. |
+
+If a RESP or native request is refused before all of it has arrived, its connection stays open. Otherwise these
+conditions close the connection after the refusal. A client that has stopped reading, or has not yet sent a whole TLS
+record of requests, cannot be sent one. A client that accepts no data for 60 s is disconnected.
+
+A writer admits 6,144 connections, and refuses further ones as a reader does.
+
+A reader needs `ulimit -n` to exceed its connection limit by 2,048, and a writer needs 7,040. With less, they lower the
+connection limit and log a warning.

@@ -145,3 +145,73 @@ window below, and a larger burst allowance in a surge.
 
 - `drifting` is at 1.65 times its bound, and rose from 0.37% to 0.48% in the run's last minute. The cause is unknown.
 - Without a change set, warming a 328 MB version holds two copies for 3 s and evicts that much of the tail.
+
+## Exact rules in 0.6.0
+
+### How a page is rated
+
+| Source | Used for |
+| --- | --- |
+| The planner's fleet-wide rate of the segment | All pages of the segment, also before this reader has seen a probe |
+| The pooled counts of the segment's pages on this reader | A fleet without a planner, and a partition that is hotter than the rest |
+| The page's own count | A page that is far hotter than the others |
+| Eight misses at eight times the expected rate | The first 3 s of a surge |
+| The planner's fleet-wide sample of the probed ids | How a segment's rate is spread over its pages, as when recent ids are checked most |
+
+Counts decay over ten minutes, and restart when traffic surges or stops. Quick repeats of one id count once, and a single
+batch counts as a few probes. Traffic that continues is counted in full within seconds. Scans count nothing.
+
+| Role in a partition | Its pages |
+| --- | --- |
+| Replica | Are prefetched by rate. The directory of every rated segment is kept, so a miss is one GET. |
+| Standby | Are second copies. The best stay within the planner's share of a full cache, and others use free space. |
+| None | Stay for 5 s after the role ends, and then only by their own hits of the last 10 s. |
+
+### Prefetch
+
+A page is prefetched if it is worth 1.4 times the pages that it displaces, the best first. A read takes up to 2 MiB, and
+bridges cached pages. Up to 16 MiB are in flight. Pages with less than a hit in 30 s are paced in proportion to their hits,
+down to 16 MiB/s. After a failed read, a version has one read at a time until one succeeds.
+
+A miss also reads up to 12 such pages on each side of its own, or an aligned block while the store limits requests.
+
+A new version without a change set loads before the switch, into free space and in the place
+of pages with under an eighth of its hits per byte. The rest loads at the switch, in the place of the old version. That is
+freed after 3 s, unless queries still name it.
+
+### Probes
+
+A check probes one operand at a time, and only for the ids that are still undecided. The operand that has recently decided the most
+ids for its cost goes first. An event loop probes up to 32,768 ids times operands for each read; further batches run in slices on other threads.
+The probes of a busy version are counted by sampling.
+
+### Memory
+
+Pages lie off the heap. The index is on the heap, with its own limit of 22 MiB plus 1% of the cache. It takes about 550
+bytes for a one-page segment, 24 for each directory entry and 80 for each cached page. So a 512 MiB reader holds about
+40,000 segments, however small they are. Beyond the limit, the segments with the fewest hits per index byte are dropped.
+
+When the process nears its memory limit, the cache returns memory to the kernel at once. That evicts the
+pages in it whatever their rank, and prefetch loads the valuable ones again.
+
+### Simulation
+
+These are single simulated runs with `--seed 71 --data-seed 72`, to which the policy was not tuned. `local` and `rack` use
+`--cache 210MiB --duration 120`, after a warm-up of 120 and 150 s. `local` uses `--rate 40000`.
+
+| Checks that miss | Roost | Lowest possible |
+| --- | ---: | ---: |
+| `local` | 0.405% | 0.342% |
+| `local`, beside `retries`, `random-batches`, `hot-ids` and `strided` in turn | 0.407% | 0.342% |
+| `local`, `narrow-range` | 0.073% | 0.042% |
+| `local`, `hot-ids` | 0.392% | 0.317% |
+| `local`, `low-ids` | 0.133% | 0.080%, or 0.100% beside the copies |
+| `local`, `drifting` | 0.338% | 0.210% |
+| `local`, `largest-hottest`, `--rate 15000` | 12.6% | 12.3% |
+| `rack` | 0.368% | 0.274%, or 0.327% beside the copies |
+| `full`, six sampled readers, seconds 350-420 | 0.41% | 0.343%, or 0.399% beside the copies |
+
+| `full`, seconds after a first start | 10 | 60 | 120 | 180 | 240 | 300 | 360 | 420 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Misses in the last 10 s | 18% | 6.3% | 5.0% | 2.2% | 0.79% | 0.53% | 0.44% | 0.42% |
+| Cache in use | 1% | 6% | 11% | 24% | 60% | 83% | 96% | 100% |

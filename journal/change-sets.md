@@ -36,3 +36,18 @@ other runs, on the same 2 cores, which also ran the store, the publisher and the
 
 The first derivation probably runs interpreted while the compiler waits for a core. Prefetch waits for it, so a late
 derivation turns into misses. No run had several readers and spare CPU.
+
+## Exact rules in 0.6.0
+
+A load also stores a change set if at most one id changes for each 32 bytes of the previous object,
+up to 8 million ids. That object must exceed 128 KiB, or 1 MiB for a replacement, which reads it during the upload to find
+the change. The comparison stops early if most ids differ, or if the reads fail or are slow.
+
+A reader that has cached pages of the segment fetches the new directory and the part of the change that covers them, also
+for up to 15 versions that its polls skipped. Unchanged pages pass to the new version without a copy. Each changed page is
+derived, verified, and replaces the old one, so the cache never holds both versions. Until the
+switch, the old version is answered from the new pages and the changed ids. A check
+that needs the new version sooner has its page derived at once.
+
+The reader loads the version like any other if a change set is missing, damaged or not read within 500 ms, or if its part,
+at 4 bytes an id, exceeds 40% of the index's limit.

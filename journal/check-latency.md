@@ -131,3 +131,17 @@ With the planner, a 100 MiB cache and huge pages, that workload cost 159 µs a c
 4.9 ms against 3.7. Two ideas changed nothing in the event loops' 74 ms a second on an earlier, quieter run: transparent
 huge pages, and one event loop with `FreqInlineSize=100`. Not tried: catalog polls without the SDK's pipeline, and
 slower timers in Shenandoah, which wake 200 times a second.
+
+## Exact rules in 0.6.0
+
+### Threads
+
+| A reader's threads | Work |
+| --- | --- |
+| `roost-io` | Event loops: all three protocols, cached checks and calls to peers. They never block. |
+| `roost-cache` | Every change of the cache: misses, ranking, eviction and prefetch |
+| Virtual threads | One per store read. `VirtualThreads` runs them on `roost-carrier` threads, which it adds as needed, so pinned threads cannot block the others. |
+| `roost-fill`, `roost-fill-io` | Pages to and from peers |
+| `roost-scan` | Counts, pages of results and exports |
+| `roost-report`, `roost-handover` | Reports to the planner, and the rates that it returns |
+| `roost-planner` | Rates, rules and the member list, on one reader at a time |

@@ -47,3 +47,10 @@ Five alternating runs on 6 cores of a shared machine, in seconds:
 | --- | --- | --- |
 | One id | 0.35, 0.32, 0.28, 0.35, 0.41 | 0.39, 0.33, 0.30, 0.40, 0.53 |
 | 50 million ids | 1.60 (cold), 0.80, 0.83, 0.94, 1.30 | 1.09, 0.80, 0.89, 1.03, 1.35 |
+
+## Exact rules in 0.6.0
+
+### The cache of the query commands
+
+Query commands start from the JVM's ahead-of-time cache. The first `dev`, `publish` or query after an installation
+or build creates it in the background (20 MB, beside the jars or in `~/.cache/roost`); until then they start slower.

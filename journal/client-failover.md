@@ -141,3 +141,44 @@ A call that expired in the send queue failed with `overloaded`, and one that exp
 sometimes reported overload. `failsOnMalformedReplyAndThenReconnects` failed once for this reason, and delaying the
 retry in the attempt listener reproduces it. Both timeouts now have the documented code. Reporting the failure that
 caused the retry was not built: it would blame an old refusal for a reader that went silent afterwards.
+
+## Exact rules in 0.6.0
+
+### Routing
+
+The client fetches the fleet's assignment when a reply carries a newer epoch, or when none has carried its own for 2 s.
+A check goes to the responsive replica that is best by these criteria, in order.
+
+1. It is not suspected: no check to it is overdue, and it has not just reported `store_unavailable` without answering anything else.
+2. It holds the most operands.
+3. It is not slow. A slow reader's mean response time over the last few seconds exceeds twice the median reader's by 1.5 ms.
+4. It is in the client's zone.
+5. It has the fewest of this client's requests in flight.
+
+A reader acknowledges a check at once if it must wait for the store or a peer. That counts as its response, so a cache miss
+is not hedged and does not make the reader slow. Identical counts go to the same reader, and result pages to any reader of the zone.
+
+A batch is split by these rules, one part for each reader. If the parts report different versions, the older ones are sent again with exact
+versions; if those have gone, the whole batch goes to one reader. Single checks of one expression that are queued together
+share a frame, and each keeps its own timeout, retries and errors. A check waits to be merged, for up to 1 ms, only behind 8 frames without a response. The client opens up to 8 connections to
+a reader, or one per I/O thread if that is more, when the earlier ones have a backlog.
+
+### Errors and retries
+
+A failure is a `RoostException` with an `ErrorCode`. The client never turns one into "not a member".
+
+| Situation | What the client does |
+| --- | --- |
+| A host name has several addresses | Tries the next one after a refusal or 1.25 s. When it reconnects, those that failed most recently come last. |
+| Connection refused or closed, or the reader serves another store | Sends to the next choice at once, and skips that reader until it answers a probe |
+| No response to a check within the hedge delay | Also sends it to another replica or the standby, and takes the first reply. The delay is the 97.5th percentile of the readers that are not slow, and at least 3 ms. |
+| A reader reports that its store reads are stalled | Also sends the checks and batches that it has acknowledged to the next choice |
+| 480 checks, or 8,192 ids, of a connection await a response | Holds further ones. Once the oldest has used half of its timeout, the newest are sent first. |
+| No input for half the read idle timeout, with a request in flight | Sends a ping. The timeout is 12 hedge delays, from 100 ms to 1.5 s, plus two round trips. |
+| No input for the whole timeout | Also sends to the next choice, and skips that reader until it answers a probe. A count or split moves 750 ms after the ping. |
+| No input for 5 s | Reconnects |
+| `overloaded` | Tries up to two other replicas (without owner routing, given addresses) at once, then retries after the hint plus up to 50% jitter. Each further round doubles the delay, up to 8x. |
+| `store_unavailable` | Tries up to two other readers at once, then retries after the hint. It reconnects if the address is a given one, which may be a load balancer. |
+| Timeout | Fails with `reader_unavailable`, whose message includes the retried failure. Fails with the last refusal instead if its hint lies beyond the timeout, or if it was `overloaded` and the retry's reader is responsive. |
+| `corrupt_data`, `internal`, `unauthenticated` | Fails, unless an attempt that is in flight on another reader succeeds |
+| Any other code | Fails at once |

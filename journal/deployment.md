@@ -49,3 +49,36 @@ Changed rights apply from the next request of an open connection, but a running 
 A native connection is closed, and the peer or Java client reconnects with its current token.
 
 A reader logs `rejected this process's token` or `TLS failed`, with the peer's address, at most every 10 s.
+
+### Start-up
+
+A new JVM needs several times the CPU time per check until it has compiled the request paths. So before a reader opens
+its port, it sends sample requests to two temporary readers inside its own process, over loopback. `--warm-up`
+(`ROOST_WARM_UP`) limits that to 5 s by default, and 0 skips it. The whole warm-up takes about 10 s of CPU time, so
+give a reader with a single core `--warm-up 15`.
+
+Run `roost create-aot-cache` once per installation, JDK and version. It takes under a minute and stores loaded classes and
+method profiles in `lib/`, or in `~/.cache/roost` if that is read-only. Without it, loading classes takes most of the
+warm-up. The file holds no machine code, so it can be copied with the installation if modification times are kept.
+
+### The chart
+
+| Subject | What the chart does |
+| --- | --- |
+| Zones | Each zone has a StatefulSet with `--zone`, and an upgrade restarts one reader of each zone at a time. From Kubernetes 1.34, the next follows at least 30 s after it is ready. The pod's name is the reader's `--id`. |
+| Memory | The container's limit and request are `memoryLimit` plus `socketBufferMemory` (256Mi), because the kernel charges socket buffers to the container. |
+| Disk tier | `reader.disk.limit` turns it on, in an `emptyDir` or a volume of `storageClassName` that is 10% larger. An upgrade keeps the size of existing and future claims of an installed zone, so expand them after you raise the limit. Until then the cache shrinks to fit. |
+| Probes | `/healthz` for start-up and liveness, and `/readyz` for readiness. A store outage restarts nothing, and leaves the readers in their Service. Writers leave theirs. |
+| Shutdown | A pod leaves its Service 5 s before SIGTERM, and then has `drainSeconds`. A disruption budget allows one reader and one writer to be evicted at a time. |
+| Credentials | Readers and writers have separate service accounts, for roles with their permissions. Secrets are mounted as files, so they rotate without a restart. |
+| TLS | `tlsSecret` turns it on for clients and peers. With cert-manager, set `privateKey.encoding: PKCS8`. |
+| Metrics | Scrape `/metrics` on each pod's port `roost` with one read token, and load alerts.yml. |
+
+### What is tested
+
+`.ci/checks/chart` runs `helm lint`, and starts each pod as a process from the tarball, with its rendered arguments and
+environment. Where it may create a mount namespace, it uses the pod's user id and a read-only root file system. It calls the
+probes, loads snappy and zstd files, rotates all credentials under load, and checks that SIGTERM ends a pod in time.
+
+No container engine or cluster was available, so these are untested: building and running the image, validation by an API
+server, scheduling, volumes, Services and cluster DNS, the disruption budget, and the container's memory limit.

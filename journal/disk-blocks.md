@@ -95,3 +95,34 @@ Nine tenths of that was the fill of the full disks.
   and 3.9 s on arrays. With it, they took 2.9 and 2.5 s.
 - **An id outside a segment's key range read the store,** because its reader has no role in that segment. The descriptor now answers it.
 - **The fault test can no longer hang a read.** Its FIFOs relied on a file being opened for each read. It now hangs the opening of the directory, and only `DiskFaultTest` hangs reads. [An agent](small-objects.md#hanging-a-read) has since restored that.
+
+## Exact rules in 0.6.0
+
+### What it holds
+
+- Every partition of which the reader is a replica, whether or not anyone has checked it.
+- Standby copies: the partitions that it receives if their only replica fails. They come from that replica, and those with few checks at half the write rate, 250 segments a second, and not in the minute after a reader has left. A single check that reaches the reader uses them instead of a peer.
+- Until the space is needed: what it held under an earlier assignment, and the other readers' ids of a segment of up to 128 KiB.
+
+Data is loaded and kept by checks per byte. A standby copy counts a sixteenth of its segment's checks, and a replica at least one a second for each 4 MiB.
+Data displaces only data with under half its value.
+
+A new version loads as soon as a catalog poll shows it. If up to 32 change sets connect it to a version on disk, even after a restart,
+the reader fetches only those and the directory. Unchanged pages keep their blocks, and changed ones are derived and verified. A replaced or deleted version is freed once no check has read it for 3 s.
+A sweep of the catalog repairs the rest. It runs every 15 s, or less often if that would take over 0.25% of a core, and at once for the slots that a change of placement moves.
+
+A handover waits until the disk holds the slots that it gains, unless this is its first fill. A restarted reader uses its files at once, and counts as warm for what they hold. Keep its `--id` or its address, because that decides its share.
+Versions resolve as without a disk, so a reader that cannot reach the store still refuses queries.
+
+### Files
+
+All files lie in `DIR/roost-extents`, unencrypted. The reader sets its mode to 0700, and does not use one that belongs to another user.
+It deletes only the `.extent` files of earlier releases there.
+
+| File | Content |
+| --- | --- |
+| `blocks-0` to `blocks-15` | 4 KiB blocks. Each is cut from verified pages, answers for one id range, and has a CRC32C that also covers its object, its range and its offset. |
+| `index` | A log of each version's blocks, in checksummed records. It is written twice a second, and a damaged record ends it. |
+| `lock` | Locked while a reader uses the directory |
+
+Nothing is synced, because a stale, torn or foreign block fails verification. Pages that the disk restores for memory, scans and peers are also verified against the page directory.

@@ -36,7 +36,7 @@ The first sweep of 500 seeds also failed seed 129, which moved 6.1 shares, and s
 while one of two readers drained. Seed 129's fix also moved the baseline of movement from the serving to the target topology.
 
 A later check found the raised movement limit unnecessary, and three shares are required again. A departure and a return move two shares at most; the excess came from slots that were
-balanced by load during the fault. That now waits, and a reader [gets its slots back](tenants-by-range.md#slots-return-with-their-reader). The target is the right baseline, since a handover in progress is no effect of the fault.
+balanced by load during the fault. That now waits, and a reader [gets its slots back](tenants-by-range.md#slots-go-to-their-standbys-and-return-with-their-reader). The target is the right baseline, since a handover in progress is no effect of the fault.
 
 ## Expected failures
 
@@ -57,3 +57,32 @@ each reader had a fixed share of the store's rate, and a refused miss failed at 
 `READY_MISSES` ties readiness to misses. With [the early readiness](ready-before-admission.md) put back, it fails 7 of 24 restarts, at up to 272 misses a second; the worst without is 17.5.
 
 Admission, hedging, batches and disks are still modelled or absent, so the simulation says little about overload.
+
+## Exact rules in 0.6.0
+
+### A run
+
+Readers start singly, in groups or together. Checks warm them for `--warm-up` seconds, and 10 s are measured. One to four faults follow,
+and then 40 s of recovery.
+
+| The seed chooses | From | Fixed by |
+| --- | --- | --- |
+| Readers | 2 to 24, in one or three zones, which share 100 to 400 store reads a second for each | `--readers` |
+| Segments | 30 to 2,000 of log-normal size and Zipf rate, and up to four large ones, which expressions use | `--segments` |
+| Caches | The size at which an ideal cache misses 0.1% to 2%, and at least 16 MiB | |
+| Ids | `uniform`; `recent`, falling exponentially from the highest; `band`, 90% on 2% of the range | `--ids` |
+| Faults | `terminate`, `kill`, `replace` (a new id), `rolling-restart`, `split`, `pause`, `throttle`, `outage`, `loss` | `--fault` |
+| Their readers | `one`, `planner`, `zone`, `all` | `--target` |
+
+Misses count operands, and are printed beside those of one ideal cache.
+
+### What is real
+
+| Real code | Modelled |
+| --- | --- |
+| Both state machines, their driver, the lease, the saved assignment and the planner | The network, the store's latency, and the catalog poll, which throttling never delays |
+| The client's router, backoff, retry budget and deadline, and the readers' replica selection | The time of a check: it takes none, so there is no hedging or CPU limit.  |
+| The cache's policy and prefetch, in the first 24 readers | The other readers' caches, which never miss. The first 24 stand for them. |
+| The store's read queue; the choice of fill sources; message codecs, up to 24 readers | Fills and admission. There are no scans, batches or disks. |
+
+`roost bench-cache` runs a benchmark's traffic on the same cluster.

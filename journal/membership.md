@@ -99,3 +99,26 @@ flag that asked for the next one.
 process can take it before any running reader does. That planner started with no serving members, as after a restart of the whole fleet, so
 it switched to the new topology without waiting for anyone to be warm. Now the saved members that answer with their saved incarnation
 serve until the ordinary handover ends.
+
+## Exact rules in 0.6.0
+
+| Event | Behaviour |
+| --- | --- |
+| Start | The reader registers under `members/v1/`, finds the planner in `members/planner` and reports to it every 400 ms. The planner accepts only readers that are registered in its own bucket. Until the first reply, the reader lists no members and refuses queries with a retry hint. |
+| Join | The reader loads its share from the current replicas, and is ready when it serves and is warm. After 25 s it is ready anyway, and serves alone if no planner has answered. |
+| Drain | It serves until the next replicas are warm, and for another second while clients move. Then it refuses new native queries, and waits up to 20 s for requests in flight. If all readers drain, none waits for another. |
+| Crash or pause | Callers move to other replicas within milliseconds. The planner removes it after 2 s, if two other readers cannot reach it either. It returns with its next report. |
+| Many readers silent | The planner waits 5 s if they are over a tenth of the fleet, and 30 s if they are half of it, because an overload or a network split is then likelier. In the last case it also lets its lease expire. |
+| A reader alone loses the store | The planner removes it 2 s after it starts to refuse queries. |
+| The planner dies | Readers keep their assignment. Another takes the lease within about 6 s, or its successor at the same address at once. Two planners at once only cause misses. |
+| The whole fleet restarts | The placement in `members/assignment` serves at once. Each reader takes back the slots of its `--id`, answers at once and refuses the misses that the store cannot take. It loads what was hot, and is ready when it and the other started readers are warm. An absent member counts as unresponsive, until none has returned for 15 s or a new id joins. So keep ids stable. A damaged or missing copy is ignored. |
+
+`MemberStateMachine` and `PlannerStateMachine` decide all this, and the simulation runs them.
+
+Each process draws a random incarnation, which the assignment carries. Peers and Java clients name it when
+they connect, and any other process refuses the connection, so a reader of another store that takes a
+member's address answers nothing. The store id protects the addresses that a client is configured with.
+
+The planner reads its lease every 400 ms, and has 2 s to renew it when a reader that cannot reach it asks. It lists the registrations every 4 s to delete obsolete ones, and saves the assignment every 15 s while there is
+traffic, and within a second of a change of members. The saved target omits drains in progress. Each reader then reads it. A registration is renewed after 5 minutes and deleted after 20.
+Without permission to write under `members/`, each reader serves alone.

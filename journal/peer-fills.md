@@ -37,3 +37,29 @@ On 24 machines with full caches and injected kills, republished segments were re
 requests failed. The link carried about 59 MB/s to one peer. A scan could have over 10 MB of replies in flight, which
 alone approaches the first timeout of 250 ms. Bulk requests now share a window of 16, and a scan's timeout is 2 s. That
 cause is inferred from the counters, and the change has not been measured.
+
+## Exact rules in 0.6.0
+
+Only one reader, a partition's *loader*, reads it from the store. That is its first responsive replica that has been warm,
+or else the replica that started first. The others send it FILL frames. A directory, with the pages of an object of up to 128 KiB, is placed like the first page, or for a tenant's segment like an id that its name selects.
+
+Before the loader, a replica asks its ancestors in a tree of the replicas, with 6 children each. A reader that does not serve the partition
+asks one that does, in its own zone if possible. Counts and exports ask only for cached pages, and read the rest from the store.
+
+The loader reads what it lacks, even of a version that it has not polled yet. It shares each store read among
+all callers, offers the pages to its caches, and keeps them for one more second in at most an eighth of its fetch buffers.
+A reader never passes a request on, so differing assignments cost at most a duplicate read.
+
+A loader that answers `overloaded` is not bypassed. Within the retry budget, a caller moves to the next loader,
+and after three to the store, when one:
+
+- returns bytes that fail verification, fails its store read, or has lost the store;
+- answers no ping for about 100 ms, or for 2 s (4 s for a prefetch) if both readers have just started;
+- reports that the store has answered none of its reads for four hedge delays (about 0.4 s), unless the caller's are stalled too or no query waits;
+- has not replied in 2 s, unless the pages are rarely used.
+
+Scans and prefetch together keep at most 16 requests for cached pages in flight, which bounds the queue on the link.
+
+The descriptor in a request is untrusted. Bytes read under it enter the cache only if the catalog or the segment's
+pointer has the same descriptor. A reader accepts 1,024 pending requests and builds 128 KiB of replies per connection at a time,
+off the event loops.

@@ -130,3 +130,56 @@ their zone, but the busiest reader had 1.86 times the mean.
 On one machine, the first valid `rack` run (74df8be, 21 cores) had a p99 of 23-219 ms in two of every three 10 s windows, and the
 delay was the driver's own lag. Every 15 s, all 24 readers applied 40,000 rates at the same moment. Each now pauses for a random
 time between slices. In the next run (32 cores, so not the same conditions) the undisturbed windows had 1.1-4.0 ms.
+
+## Exact rules in 0.6.0
+
+### Placement
+
+Each version is cut into partitions, which are aligned id ranges. Their widths follow the data and the size of a
+reader's cache, never the number of readers. Every partition ranks the readers, taking the zones (`--zone`) in turn. The
+first few are its *replicas*, and only one of them reads it from the store; the others
+fill from a peer. Placement is only a hint: readers that disagree about it miss more often, but answer
+correctly.
+
+One reader is the *planner*. All readers report their probes to it, and it replies with fleet-wide rates and the
+*assignment*: the members, and a rule for each hot segment. Replies to clients carry the assignment's epoch.
+
+| Segment | Placed | Replicas |
+| --- | --- | --- |
+| Rarely used | By name, in partitions of up to 1/32 of a cache | One. The second reader is a *standby*, which keeps the partitions with the most hits per byte. |
+| Hot | By name | One per zone, at least two, and more if the load needs them |
+| Up to 4 MiB, and checked together with other segments | On every reader | All |
+| Hot and large, or checked together with other large segments | By id range alone, so that one reader holds all operands of a check | One per zone, at least two, and more in a fleet of hundreds |
+| *Local*: it spans at most a quarter to a half of the ids, as a tenant's segments do | By id range, if the catalog of a new fleet has little else, or once many checks of several such segments are forwarded | One and a standby, or more during a large send |
+
+Tenants whose ids overlap or interleave have no local segments, so only their hot operands lie together.
+
+Copies take at most a tenth of the fleet's cache, and less if the pages that they displace would get over 0.03% of the probes. A slow
+reader then shows in p99, and more memory is the cure. Only copies that keep a reader from overload are exempt from that.
+
+The ids are cut into up to 512 ranges, and a hot range into *slots* as narrow as one chunk. Each reader gets equally many slots of every
+level of load, or with local segments a few runs of adjacent slots with equal load and bytes. The planner moves them if that lowers the busiest
+reader's share by a sixth, judged by what lasts for two periods of 5 to 160 s. Local slots may reach 1.5 times the mean load first. The slots of a reader that leaves go to their standbys, and return with its `--id`.
+No other slot moves for 80 s, so a rolling restart keeps the disks' contents.
+While a reader of 0.5.0 is a member, it splits and moves no slot, and no segment is local.
+
+A change has two steps. Readers first load their share of the *target* placement, guided by the rates, and then it starts
+*serving*. It waits until the readers are warm: up to 5 s for each segment's rule, and 15 s from the last change of members or slots. Nothing is awaited
+if most serving readers are dead or cold. The slots of local segments then move in steps, over 6 s. Adding or removing a reader moves about one to two times its share of the data.
+
+A reader is *warm* when the pages that it takes over and has yet to load would get under 0.1% of its probes. For pages that it serves from its start,
+7 probes a second suffice too.
+
+### The path of a check
+
+1. The receiving reader resolves every segment once.
+2. It probes its cache. If that decides the answer, it replies on the event loop, without locking or allocating. The
+   Java client chooses a reader for which this is almost always so.
+3. It loads the operands that can still change the answer if it is their replica, and otherwise requests them, all in parallel.
+   Each peer gets one request, with the expression, exact versions and the operands known so far, and never forwards it.
+   The reader replies as soon as the answer is decided.
+
+Readers hedge and retry by the client's rules. When all replicas of a partition are
+unresponsive, the next reader in its ranking acts as one. A replica that answers `overloaded` is not bypassed, because
+every caller would then read its data from the store. For the same reason, only replicas load pages within a second
+of a store outage.

@@ -82,3 +82,17 @@ forwarded and no check used HTTP. 11 batches had a part sent again for its versi
 
 A second run of 78 s, with the NumPy split, paused each reader in turn for 6 s. No answer was wrong, no call failed, none used HTTP after the start, and the slowest single check
 after the start took 298 ms. Then one blocking caller checked 2.9-3.6 million ids/s in split batches of 1,000, at 0.12-0.14 µs of its CPU time each. It shared two cores with the three readers, which forwarded nothing.
+
+## Exact rules in 0.6.0
+
+Checks use the native protocol and go straight to the readers that hold their ids. A batch is split by reader, and all its
+parts read the same versions. Concurrent single checks of one expression share a request, in which a miss or an error affects only its own call.
+No check waits for a connection to open or for others to merge with.
+
+| The URL leads to | Checks use |
+| --- | --- |
+| A reader or a TCP load balancer | HTTP for the first few, and then the readers' advertised addresses, with the URL's token and scheme |
+| The same, but those addresses are unreachable or not in the certificate | The native protocol at the URL, whose reader forwards them |
+| An HTTP load balancer or proxy, or a reader of release 0.5.0 | HTTP, as they do on Windows. So do all other methods. |
+
+A check leaves a reader that answers nothing for 0.3 s. After three failed attempts it continues over HTTP.

@@ -42,3 +42,49 @@ It used the campaign's name as segment and load id. Load ids outlive a deletion,
 A new load id alone would replace the version that an interrupted send still pages through. Each send now stores a
 random segment name in its durable progress before it freezes. The repair recipe had a fixed name too, and compared
 against a reader that could still serve the good version, in which case it restored nothing.
+
+## Exact rules in 0.6.0
+
+### Concurrency
+
+`Client` is blocking and thread-safe. `AsyncClient` has the same methods for asyncio. It runs up to 2,048 single checks, 400 batches,
+400 other queries and 400 calls to writers at a time, and further calls wait. After `fork`, a child opens its own connections.
+
+A client is bound to the store that it first reached, and treats a reader or writer of another store as unavailable.
+
+### Unknown outcomes
+
+Retries keep the load id and the start version. A load fails only if none of its attempts can still commit.
+
+If a call runs out of retries, or is cancelled or interrupted as by `asyncio.wait_for`, the client first cancels its load or policy change, with one
+attempt of up to `check_timeout`. It does not cancel an addition, or a load whose `load_id` you chose and may repeat.
+A load that remains unsettled raises `OutcomeUnknownError`. Pass its `load_id` to `cancel_load`, or repeat it on any client.
+
+Only success, `ConflictError` or an addition's `SegmentNotFoundError` settles such a repeat. Any other error is the `__cause__` of another `OutcomeUnknownError`.
+So are `overloaded`, `store_unavailable` and `corrupt_data` for a load that was sent, since a balancer may have tried another writer first.
+
+A repeat needs all its ids again. It raises `ValueError` for an iterator that an earlier call has consumed, or for another row count.
+
+To learn the outcome of a cancelled or interrupted call, give it a `load_id`. Then call `cancel_load`, or
+repeat it on the same client, which remembers the starts of its last 100,000 unsettled loads. Another client knows the start
+only if the first call reached the store.
+
+### Errors
+
+The client retries network failures and HTTP 429, 502, 503 and 504 on the next server, after the server's hint or a
+jittered backoff. Every other failure, and a response of the wrong shape, raises a `RoostError` with a `code`. No
+failure is reported as "not a member". After an error that may be one server's, such as `unauthenticated`, the next call uses another.
+After each round over the URLs, requests go to the next address of a host name. While connections fail, the client
+returns every 2 s to the last server that responded.
+
+During a count, split, page or large batch, the client probes its reader's `/healthz` every 2 s. If a probe finds no route or gets no answer in 5 s, and
+another URL or address answers `/readyz`, the call moves there, at most four times. Reads of a history or policy treat their writer alike.
+
+| Exception | Meaning |
+| --- | --- |
+| `SegmentNotFoundError`, `VersionExpiredError`, `ConflictError`, `GuardRefusedError`, `PermissionDeniedError` | The error code of that name |
+| `OutcomeUnknownError` | The load may have been published, or may still be. Repeat it with the error's `options`. |
+| `RoostError` | Any other code, `unreachable` or `invalid_response`. `retry_after` is set if a later attempt may succeed. |
+| `TypeError`, `ValueError` | An invalid id or segment name, a consumed iterator, or a file that changed during its upload. This call published nothing. |
+
+`.ci/checks/python` runs ruff, mypy, both kinds of installation and the tests.

@@ -183,3 +183,31 @@ The [memory monitor](memory-monitor.md) now enforces the limit, and lends the ca
   more pages (c80dfad) changed nothing and was reverted; the cause is unknown.
 - The native protocol probes one check at a time, at about 900 ns each in this workload. Overlapping the probes as RESP
   does would raise the peak, but not the share.
+
+## Exact rules in 0.6.0
+
+`--memory-limit` is divided into budgets, which are seldom all in use. The cache gets the rest plus 32 MiB, at most. In MiB:
+
+| `--memory-limit` | TLS | Java heap | JVM outside the heap | Connection buffers | Store read buffers | Largest cache |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `512MiB` | None | 112 | 180 | 12 | 32 | 208 |
+| `512MiB` | Store | 128 | 200 | 12 | 32 | 172 |
+| `512MiB` | Store, clients and peers | 132 | 200 | 28 | 32 | 152 |
+| `1GiB` | None | 168 | 183 | 16 | 40 | 649 |
+| `1GiB` | Store, clients and peers | 188 | 203 | 28 | 40 | 597 |
+| `4GiB` | None | 510 | 202 | 40 | 88 | 3,288 |
+| `4GiB` | Store | 526 | 222 | 40 | 88 | 3,252 |
+| `4GiB` | Store, clients and peers | 530 | 222 | 40 | 88 | 3,248 |
+
+On Linux a reader samples its resident memory every 2 ms, and shrinks the cache to keep 24 MiB of the limit free. Every 10 s
+the cache regains half of the memory that stayed unused. Under heavy load a 512 MiB reader kept 155-190 MiB of cache, or 121-152 MiB
+with TLS. The limit is exceeded only if no cache is left, or if native code allocates those 24 MiB before the next sample.
+The sampling thread releases the memory itself, so a busy cache does not delay it.
+
+The smallest limit is 336MiB, or 400MiB with TLS on all connections. Amazon S3 always uses TLS.
+
+Readers use the Shenandoah collector, or G1 on a JDK that omits it. The limit holds with both, but G1 pauses an
+overloaded reader for 6-8 ms at the median, against 0.5 ms. The journal has the runs.
+
+Kernel socket buffers lie outside `--memory-limit` but inside a container's limit, so set the container's limit higher.
+Cold counts alone can fill 16 MiB of them. Each client connection adds its unread requests and unsent replies.

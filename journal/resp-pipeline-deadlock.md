@@ -23,3 +23,10 @@ at once, and any failure discards the backlog and closes
 
 **Cost.** The end of a pipeline beyond the backlog is refused after 60 s. A client whose window stays closed for 60 s is
 refused or disconnected, even if it reads a little. A slow consumer's answers are computed further ahead of its reads.
+
+## Exact rules in 0.6.0
+
+redis-py and Jedis send a whole pipeline before they read. Beyond about a million ids the sockets are full, and after 2 s
+the reader keeps further replies in memory: up to 32 MiB, compressed to at most 1 MiB, while half of its connection buffers are
+free. Answers among them wait for the end of a store outage. If replies then stay unread for 60 s, the remaining commands get
+`-TRYAGAIN overloaded`. Pipelines of up to 100,000 ids avoid these delays.

@@ -38,3 +38,15 @@ per retry hint is the probe, and an answered retry earns 1.5.
 | `roost export` over HTTP | Separate |
 
 The client's constants that are times fell from 27 to 17, and all of its numeric constants from 66 to 64.
+
+## Exact rules in 0.6.0
+
+Checks, batches and scans each have a budget that only replies refill: 25 replies earn one hedge token and one retry token.
+
+| Token | At first, and at most | Pays for |
+| --- | --- | --- |
+| Hedge | 1,000 | A hedge, or an immediate retry after an error other than `overloaded`. Leaving an unresponsive reader costs 1/25 and may overdraw. Leaving a closed connection is free. |
+| Retry | 10 and 100 | Every other retry. An answered one earns 1.5, so waiting calls drain quickly once readers recover. |
+
+A retry without a token waits, and fails with its last error at the timeout. Readers give repeated scans a smaller share than new ones. One waiting call per retry hint is sent as a probe.
+Readers call their peers by the same rules, but pass a refusal on instead of backing off, and load the data themselves when no peer is left.

@@ -104,3 +104,72 @@ is not built.
   be fetched for each. Every operand has its own sequence of reads instead.
 - **A lower OS priority for scan threads.** A starved thread delays safepoints and so the event
   loops. Scan threads yield every 0.2 ms instead. The effect on check latency is not measured.
+
+## Exact rules in 0.6.0
+
+### Cursors and streams
+
+- A cursor holds the versions, a digest of their objects and the remaining range. It works on any reader, for the same
+  expression text. `next_cursor` is null exactly when no id remains.
+- The Java iterator keeps up to 24 pages of 512 KiB in flight on different readers and retries a
+  failed page elsewhere. If that fails too, it throws.
+- An export runs at the client's speed, and reads ahead in proportion to what it has sent.
+  After a stall of 0.5 s it releases its thread and buffers
+  until the client reads again. If it fails after its first byte, the connection closes without
+  the final HTTP chunk. A text export can resume with `from` and the pinned versions.
+- A Roaring export evaluates the expression twice, because the header lists every container's size.
+  Only full chunks are run containers.
+
+### Planning
+
+The planner classifies every chunk of every node as empty, full or undecided, from the page
+directories. It reads an operand only where that can change the result.
+
+| Case | Pages read |
+| --- | --- |
+| Count of one segment | None: the catalog has it |
+| Count of one segment in a range | The pages at the two ends |
+| `small AND large` | `small`, then the pages of `large` that share a chunk with it |
+| Count of `large EXCLUDING small` or `large OR small` | The same. Other pages count by their stored cardinality. |
+| Pages that hold only full chunks | None |
+
+An operand is small if it has at most 2 MiB and 1/16 of the bytes to read. Cached pages are copied
+from the cache if it holds over a tenth of them. The others are merged into ranged reads of up to 1.1 MiB, which start in key order,
+as far ahead as memory allows. Counts send up to 64 further GETs whose responses wait for a buffer.
+Those wait in kernel socket buffers.
+A scan adds pages only to free cache space, so it evicts nothing.
+It keeps the pages that its reader owns, and any object of up to 128 KiB.
+
+The scan skips the keys at which a sparse page has no chunk.
+
+### Small segments
+
+A count whose operands are sparse, take at most 256 KiB each and hold at most 131,072 ids together merges them as sorted
+arrays on one reader. The reader keeps recent operands decoded, in 1/56 of its heap. If they are all there and hold at
+most 8,192 ids, the event loop answers at once, as it does a cached check.
+
+### Distribution
+
+The reader that receives a count, a split or a Roaring export's first pass picks the assignment that costs the store less:
+
+| Assignment | Readers | Chosen when |
+| --- | --- | --- |
+| Each partition of the largest hot operand to one of its replicas | Those in the coordinator's zone, as far as it has replicas | The cached bytes outweigh the narrower reads of the other operands, and at least a quarter as many readers take part |
+| One contiguous range per reader | One per 8 MiB of operands, up to 32. Below about 17 MiB, only the coordinator. | Otherwise. A repeated count gets the same readers, which keep the pages that fit in free cache space. |
+
+Segments that are placed by range share their replicas, so their intersection sends only ranges and counts between readers.
+
+A refused or failed part is divided among the other readers, and after a second failure the coordinator counts it. A part that
+takes twice the median part's time plus 200 ms is hedged in the same way, for at most a quarter of the parts at a
+time. Both draw on the reader's retry budget. Identical concurrent counts share one evaluation; finished results are not cached. A client
+that disconnects or cancels stops all parts.
+
+### Limits
+
+Scan threads yield their core every 0.2 ms, and their store requests rank below those of checks, batches and prefetch.
+
+Segments may have any size. If an expression's page directories exceed 1/56 of the heap (about a
+dozen segments of 2 billion ids at 512 MiB), the scan runs in passes over id ranges and reads the
+directories again for each. Reads also shrink as operands multiply: with 256 large ones, a 512 MiB
+reader fetches single pages at about 50 MB/s. Such a count outlasts the Java client's default scan
+timeout of 5 minutes on a small fleet, so raise it or count id ranges.

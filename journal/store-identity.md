@@ -56,3 +56,23 @@ and no failure, and 280 cursors crossed from each release to the other.
 
 One run continued with a rollback of all four readers to b4ced8b: about 283,000 exact answers per client, no failure, and about 490
 cursors in each direction.
+
+## Exact rules in 0.6.0
+
+The first reader or writer of a bucket writes a random number to `members/store-id`. The store id is that number and a hash
+of `--store`, so give all readers and writers the same bucket name and prefix. Their endpoints may differ.
+The key also holds a fingerprint of the modification time of `guard/conditions`, which a copy does not keep.
+
+| Event | Effect |
+| --- | --- |
+| `catalog/` is lost or rebuilt | None |
+| The key is deleted or corrupt | Each reader and writer reads it every 5 s and restores it. One that starts before that creates a second id, and within 10 s all accept both. |
+| Only `guard/conditions` is rewritten or deleted | None, if a server of release 0.5.0 or later has run since `guard/origin` was written |
+| The key is lost while no reader or writer runs | The store gets a new id. Restart the clients. |
+| The bucket is copied to another bucket name or prefix | The copy has another id. |
+| It is copied or moved to the same name on another server | The copy has another id. Restart the clients after a move. |
+| All its objects are rewritten, as in a full restore in place | Within 5 s the store has another id, also on running servers. Restart the clients. |
+| A restore is confirmed | Within 5 s the store has another id. Restart the clients. |
+| The copy keeps modification times, as a disk snapshot or replication does, or was taken under 0.4.0 | The copy has the same id. Before its first reader or writer starts, delete its `members/store-id` and `guard/conditions`. |
+| A server has not read the key yet | It is not ready, and refuses native and HTTP queries and loads. |
+| The store denies a server the key, or its creation | Its id is the fingerprint, which exists from the first publish on. It refuses clients that are bound to the random number. Servers and clients of 0.4.0 ignore a fingerprint. |

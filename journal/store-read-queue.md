@@ -76,3 +76,14 @@ more reads than one of 0.1 s, so a backlog that lasts a second is cut to that.
 | GET/s at 12,000 | 955, 1,061 | 1,732 | 1,242 |
 
 The backlog was before the read queue. [Admission by queue delay](admission-by-queue-delay.md) ended the collapse, and the short queue is deleted.
+
+## Exact rules in 0.6.0
+
+A reader sets no limit on its data reads until the store throttles over a ninth of its requests. It then follows the rate that
+the store accepts, down to one read a second, and ends the limit once it has delayed no read for 4 s. The planner evens the readers' limits. A throttled prefix gets a limit of its own.
+
+- Catalog polls and the lease never wait for data reads, which pause when one of them is throttled. Pointer reads go before data reads, and are refused beyond the limit.
+- Reads start in the order of their expected hits. Checks, batches and scans each get at least about a tenth.
+- A read that cannot start in time is refused at once with `overloaded`: 1 s for a check, 2 s for a batch, 3 s for a prefetch, and 10 s for a scan.
+- Waiting batches share their reads. One read of up to 1 MiB covers the nearby pages that any of them needs.
+- Under a limit of up to 256 reads/s, a miss reads the pages worth caching in its aligned block of 1 or 2 MiB.
