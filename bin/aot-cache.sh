@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by bin/roost. Manages the JVM's ahead-of-time caches. See journal/cli-startup.md.
+# Sourced by bin/roost. Manages the JVM's ahead-of-time caches. See journal/decisions/cli-startup.md.
 # Each function takes the arguments TRAINING_CLASS CLASS_PATH JVM_OPTION...
 
 # A cache must hold no machine code, because it may be copied to a machine with another CPU model.

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Sourced by bin/roost. A query command spends most of its time starting the JVM, so this leaves options that
-# favour start-up in query_jvm_options and a short class path in query_class_path. See journal/cli-startup.md.
+# favour start-up in query_jvm_options and a short class path in query_class_path. See journal/decisions/cli-startup.md.
 
 query_jars=("$ROOST_LIB_DIRECTORY"/{roost,picocli,netty,slf4j,jspecify,jackson,httpclient5,httpcore5}-*.jar)
 printf -v query_class_path '%s:' "${query_jars[@]}"

@@ -9,18 +9,18 @@ limit_text=$("$JAVA_HOME/bin/java" "${jvm_options[@]}" "${query_jvm_options[@]}"
 # An agent in JAVA_TOOL_OPTIONS may print lines of its own first.
 read -ra limit_options <<<"${limit_text##*$'\n'}"
 
-# A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/check-latency.md.
+# A concurrent collector, because peers take a pause of 50 ms for a failure. See journal/decisions/check-latency.md.
 # Without the interval, its control thread wakes up to 1,000 times a second.
 collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10
   # By default a quiet reader starts a cycle with a tenth of the heap free, which a fill allocates before
-  # the cycle ends. See journal/reader-heap-at-peak.md.
+  # the cycle ends. See journal/decisions/reader-heap-at-peak.md.
   -XX:ShenandoahMinFreeThreshold=30
   # By default the pacer stalls the event loops for 10 ms at a time even in cycles that end in time.
   -XX:ShenandoahPacingCycleSlack=50 -XX:ShenandoahPacingIdleSlack=10
   # With huge pages, uncommitting would need regions of 2 MiB.
   -XX:-ShenandoahUncommit)
 if ! "$JAVA_HOME/bin/java" "${collector_options[@]}" -Xms16m -Xmx16m -version &>/dev/null; then
-  # Some JDK builds omit it. journal/reader-memory.md compares the other collectors.
+  # Some JDK builds omit it. journal/decisions/reader-memory.md compares the other collectors.
   collector_options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=10)
 fi
 

@@ -2,7 +2,7 @@
 
 Every attempt has the same load id and the same start version or base. So at most one commits, none
 undoes a version that followed the start, and a conflict or a cancellation holds for all of them.
-Any other error may hold only for its own attempt. See journal/load-start.md.
+Any other error may hold only for its own attempt. See journal/decisions/load-start.md.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""Checks over the native protocol (docs/protocol.md, journal/python-native-checks.md).
+"""Checks over the native protocol (docs/protocol.md, journal/decisions/python-native-checks.md).
 
 `dispatcher` and the modules below it hold all protocol logic. They use non-blocking sockets and
 never wait. `blocking` and `asynchronous` only tell them which sockets are ready.

@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
  * Counts over bitmap containers that store no result.
  *
  * <p>Each combination of complements has its own loop. Masks would add instructions per cache line,
- * which leaves fewer loads from DRAM in flight (journal/count-kernels.md).
+ * which leaves fewer loads from DRAM in flight (journal/decisions/count-kernels.md).
  */
 final class BitmapCounts {
   private BitmapCounts() {}

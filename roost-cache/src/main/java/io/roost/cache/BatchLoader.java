@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>A read is planned only when it can be sent. It starts from the next page of the first batch,
  * grows over the nearby pages that any batch needs, and answers them all. So the more batches wait,
  * the fewer reads each one costs. Batches go in the order of arrival, which a small one may advance
- * by the ids that it has less. See journal/cold-batches.md.
+ * by the ids that it has less. See journal/decisions/cold-batches.md.
  */
 final class BatchLoader {
   /** Slightly more than the store connections of batches. */

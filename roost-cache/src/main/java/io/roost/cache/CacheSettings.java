@@ -11,7 +11,7 @@ import java.util.Set;
  * @param disabledFeatures empty in a reader; the simulator disables a feature to measure its gain
  */
 public record CacheSettings(long dataBytes, long metadataBytes, Set<Feature> disabledFeatures) {
-  /** The parts of the policy. journal/cache-policy.md gives the gain of each. */
+  /** The parts of the policy. journal/decisions/cache-policy.md gives the gain of each. */
   public enum Feature {
     ELIAS_FANO,
     PREFETCH,

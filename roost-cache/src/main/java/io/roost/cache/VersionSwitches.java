@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A page that is displaced before a switch misses for over a second, while a page that is loaded
  * at the switch misses for about an eighth of that. So until its first probe, a new version ranks
  * at an eighth of its hits. From then on the old version does, and so gives up its own pages first.
- * See journal/replacing-a-hot-segment.md.
+ * See journal/decisions/replacing-a-hot-segment.md.
  */
 final class VersionSwitches {
   private static final float UNSERVED_WEIGHT = 0.125f;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A virtual thread that waits for a class to be loaded or initialized is pinned to its carrier.
  * The JDK's scheduler has a fixed number of carriers, and deadlocks if all of them wait for an
- * unmounted thread. journal/class-loading-deadlock.md compares the alternatives.
+ * unmounted thread. journal/bugs/class-loading-deadlock.md compares the alternatives.
  */
 public final class VirtualThreads {
   private static final long CARRIER_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);

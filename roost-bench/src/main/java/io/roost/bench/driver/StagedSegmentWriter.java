@@ -34,7 +34,8 @@ import java.util.stream.IntStream;
 /**
  * Loads one shard of a dataset into an empty store with four requests for each segment, instead of
  * a publish's 16. The publisher works on metadata in memory, whose final state is copied to the
- * store. The shard that finishes last creates the catalog. See journal/peak-on-48-machines.md.
+ * store. The shard that finishes last creates the catalog. See
+ * journal/decisions/peak-on-48-machines.md.
  */
 public final class StagedSegmentWriter implements SegmentWriter {
   /** A sharded store has one server for all pointers, to which every loader connects. */

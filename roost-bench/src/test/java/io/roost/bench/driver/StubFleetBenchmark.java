@@ -19,7 +19,7 @@ import java.util.List;
 /**
  * Sends the traffic of {@code peak-local} to a {@link StubFleet} that has the fault of the first
  * argument for 10 s, and prints the cost of the drivers and their clients for each second. See
- * journal/client-under-overload.md.
+ * journal/decisions/client-under-overload.md.
  */
 public final class StubFleetBenchmark {
   private static final int DRIVER_COUNT = 3;

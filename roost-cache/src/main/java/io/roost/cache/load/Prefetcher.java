@@ -29,7 +29,7 @@ import java.util.function.IntPredicate;
  * <p>The store's queue decides when a read is sent. This class bounds the bytes outstanding, and
  * paces rarely hit pages in proportion to their hits per byte, because bursts of fill traffic delay
  * checks. After a failure a version has one read at a time, so that a slow or damaged object cannot
- * attract all prefetch. See journal/prefetch.md.
+ * attract all prefetch. See journal/decisions/prefetch.md.
  */
 public final class Prefetcher {
   /** A prefetched page must be worth about 1.4 times its victims, so that noise causes no churn. */

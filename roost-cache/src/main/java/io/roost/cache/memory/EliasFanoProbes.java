@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  *
  * <p>A probe has four dependent loads: the header, a sample, the upper bits and the low bits. An
  * instance holds one thread's batch of probes, and runs each of these steps in a loop of its own,
- * so that the DRAM misses of different probes overlap. See journal/batch-evaluator.md.
+ * so that the DRAM misses of different probes overlap. See journal/decisions/batch-evaluator.md.
  */
 final class EliasFanoProbes {
   /** A search reads, but ignores, up to this many bytes after a page. */

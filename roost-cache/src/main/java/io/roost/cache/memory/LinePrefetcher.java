@@ -7,7 +7,7 @@ import java.lang.foreign.MemorySegment;
 /**
  * Fetches cache lines, for which Java has no instruction. The CPU overlaps only the loads within
  * its window of about 200 instructions, so each further instruction in this loop would add 1 ns to
- * a line's 9. See journal/batch-evaluator.md.
+ * a line's 9. See journal/decisions/batch-evaluator.md.
  */
 final class LinePrefetcher {
   /** Keeps the compiler from removing the loads. */

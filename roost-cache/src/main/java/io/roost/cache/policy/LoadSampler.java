@@ -18,7 +18,7 @@ import java.util.TreeSet;
 /**
  * Samples the load of the last 30 to 60 s by segment, and estimates the misses of a smaller and a
  * larger cache. Thread-safe: it reads the cache's records without locking, which only blurs a
- * figure. journal/top.md has the model and its errors.
+ * figure. journal/decisions/top.md has the model and its errors.
  *
  * <p>A larger cache would add the uncached pages of the highest ranks. Each miss is recorded with
  * the rank that its page had <i>before</i> it, so traffic that the policy cannot predict counts as

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /**
  * The options of a reader's disk tier, which turns a store read of 20-80 ms into a local read of
  * 0.1 ms and keeps a reader's data over a restart. It is off by default only because it needs a
- * directory. Turn it on whenever the reader has an SSD. See journal/disk-tier.md.
+ * directory. Turn it on whenever the reader has an SSD. See journal/decisions/disk-tier.md.
  */
 final class DiskOptions {
   private static final String DEFAULT_WRITE_RATE = "64MiB";

@@ -1,4 +1,6 @@
-/** Compiles a reader's request paths before it serves. See journal/cold-start-collapse.md. */
+/**
+ * Compiles a reader's request paths before it serves. See journal/decisions/cold-start-collapse.md.
+ */
 @NullMarked
 package io.roost.cli.warmup;
 

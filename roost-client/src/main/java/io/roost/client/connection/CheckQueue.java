@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the reader has several frames to respond to, checks stay here until its next response,
  * or the next tick of the timer. They would wait in the reader anyway, and here they merge and wake
- * no thread. See journal/merged-checks.md.
+ * no thread. See journal/decisions/merged-checks.md.
  */
 final class CheckQueue implements ConnectionScheduler.Submission {
   /** A power of two. Two expressions with the same slot only merge less. */

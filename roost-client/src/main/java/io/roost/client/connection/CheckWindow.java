@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * timeout starts when the reader decodes it, so a longer queue in TCP would keep a slow reader busy
  * with checks that have expired. Held checks leave in order, unless the oldest has used half of its
  * timeout. Then the newest leave first, so that a lasting overload fails only its excess, and new
- * checks are fast as soon as it ends. See journal/client-under-overload.md.
+ * checks are fast as soon as it ends. See journal/decisions/client-under-overload.md.
  */
 final class CheckWindow {
   /** In ids: about 2 ms of a reader's event loop, or 480 single checks. */

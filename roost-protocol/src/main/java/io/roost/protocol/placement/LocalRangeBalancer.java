@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /**
  * Builds the table of range slots for a scheme with local segments. Each member gets a few runs of
  * adjacent slots, because every reader of a tenant's ids holds the metadata and the small objects
- * of all its segments. See journal/tenants-by-range.md.
+ * of all its segments. See journal/decisions/tenants-by-range.md.
  *
  * <p>Each column starts from the previous table. An end of a run then moves to another member while
  * that lowers the sum of the squares of the members' loads and bytes by a minimum. In the later

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * no CPU time, and not on the cache thread or in the queue of store reads.
  *
  * <p>A forwarded part never needs a budget that its coordinator holds, and a scan takes budgets in
- * the order of their declaration, so readers cannot deadlock. See journal/admission.md.
+ * the order of their declaration, so readers cannot deadlock. See journal/decisions/admission.md.
  */
 public final class AdmissionController {
   /** A scan of more stored bytes than this is large. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * only until the virtual time reaches their tags. While requests wait, the queue measures how fast
  * work ends. It refuses a new request at once if the work before it would outlast its delay limit.
  *
- * <p>Futures complete outside the lock. See journal/admission.md.
+ * <p>Futures complete outside the lock. See journal/decisions/admission.md.
  */
 public final class AdmissionQueue {
   /** The time constant of {@link #workPerSecond}, which counts only time with a backlog. */

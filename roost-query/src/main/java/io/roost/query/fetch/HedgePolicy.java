@@ -29,7 +29,7 @@ final class HedgePolicy {
   /**
    * Ranges whose last fetch timed out despite its hedges. They are not hedged until one succeeds:
    * the budget that other reads earn would keep their part of the store congested. See
-   * journal/fleet-scale.md.
+   * journal/decisions/fleet-scale.md.
    */
   private final SequencedSet<RangeStart> timedOutRanges = new LinkedHashSet<>();
 

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * whole fleet shares. So there is no limit until a cumulative sum shows that too many responses are
  * throttled. Each such alarm lowers the limit to the rate that the store accepts. Between alarms
  * the limit moves with each response, and is steady when about 8% are throttled. It also rises with
- * time alone, which moves the readers toward equal shares. See journal/store-read-queue.md.
+ * time alone, which moves the readers toward equal shares. See
+ * journal/decisions/store-read-queue.md.
  */
 final class RequestRateLimit {
   private static final double MIN_RATE = 1;

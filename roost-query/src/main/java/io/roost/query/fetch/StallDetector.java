@@ -3,7 +3,7 @@ package io.roost.query.fetch;
 /**
  * Finds that the store answers none of this reader's data reads. Callers learn that from the
  * reader's replies, and hedge the checks that wait for it. An overloaded reader is not stalled,
- * since responses keep arriving. See journal/stalled-store-reads.md. Thread-safe.
+ * since responses keep arriving. See journal/decisions/stalled-store-reads.md. Thread-safe.
  */
 final class StallDetector {
   /** A read has had two hedges by then. */

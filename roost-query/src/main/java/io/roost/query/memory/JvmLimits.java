@@ -26,7 +26,7 @@ public record JvmLimits(long limitBytes, long maxHeapBytes, long tlsHeapBytes, l
   public static JvmLimits create(long limitBytes, boolean hasStoreTls, boolean hasServerTls) {
     long limitMib = limitBytes / MIB;
     // The second term leaves the collector room beside the metadata of a million segments. See
-    // journal/reader-heap-at-peak.md. The JVM rounds its heap up to a multiple of 2 MiB.
+    // journal/decisions/reader-heap-at-peak.md. The JVM rounds its heap up to a multiple of 2 MiB.
     long heapBytes = Math.max(92 + limitMib / 24, 56 + limitMib / 9) / 2 * 2 * MIB;
     long tlsHeapBytes =
         (hasStoreTls ? STORE_TLS_HEAP_BYTES : 0) + (hasServerTls ? PEER_TLS_HEAP_BYTES : 0);

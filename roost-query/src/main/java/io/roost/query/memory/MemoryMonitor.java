@@ -17,7 +17,7 @@ import java.util.concurrent.locks.LockSupport;
  * window, by half of what stayed free throughout that window.
  *
  * <p>The sampling thread releases the memory itself, and waits at most for the copy of one region.
- * journal/memory-monitor.md has the measurements.
+ * journal/decisions/memory-monitor.md has the measurements.
  */
 public final class MemoryMonitor implements AutoCloseable {
   private static final long MIB = 1 << 20;

@@ -33,7 +33,7 @@ public record MemoryPlan(
 
   /**
    * The other budgets are seldom all in use, and the {@link MemoryMonitor} shrinks the cache when
-   * they are. journal/memory-monitor.md has the measurements.
+   * they are. journal/decisions/memory-monitor.md has the measurements.
    */
   private static final long OVERCOMMIT_BYTES = 32 * MIB;
 
@@ -59,7 +59,7 @@ public record MemoryPlan(
           "--cache-limit must be at least %d MiB, but is %d bytes"
               .formatted(MIN_CACHE_BYTES / MIB, cacheLimitBytes));
     }
-    // The peaks in journal/reader-memory.md, plus a margin.
+    // The peaks in journal/decisions/reader-memory.md, plus a margin.
     long runtimeBytes =
         (177 + limitBytes / MIB / 160) * MIB + (tlsHeapBytes == 0 ? 0 : TLS_RUNTIME_BYTES);
     long fetchBytes = Math.min(24 * MIB + limitBytes / 64, 256 * MIB);

@@ -48,7 +48,7 @@ final class CatalogState {
 
   /**
    * How much later than this reader another may finish preparing a version: the poll interval, and
-   * the spread of the store's latency. See journal/replacing-a-hot-segment.md.
+   * the spread of the store's latency. See journal/decisions/replacing-a-hot-segment.md.
    */
   private static final long PREPARED_MILLIS = 500;
 

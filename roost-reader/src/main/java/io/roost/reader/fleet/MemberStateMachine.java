@@ -262,7 +262,8 @@ final class MemberStateMachine extends StateMachine {
 
   /**
    * Throttled responses alone take minutes to even the readers' shares of the store, and meanwhile
-   * one reader refuses misses while another prefetches. See journal/restart-and-handover.md.
+   * one reader refuses misses while another prefetches. See
+   * journal/decisions/restart-and-handover.md.
    */
   private void equalizeReadLimit(double factor) {
     if (factor > 0 && Double.isFinite(factor)) {

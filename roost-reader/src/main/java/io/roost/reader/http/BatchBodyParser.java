@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
  *
  * <p>It reads only an array of plain decimal ids itself. {@link ContainsBody} parses the text
  * around that array, and the whole of any other body, so it alone reports errors. See
- * journal/http-checks.md.
+ * journal/decisions/http-checks.md.
  */
 final class BatchBodyParser {
   private static final VarHandle LONGS =

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: only Netty parses headers and decides where a request ends. A request matches if
  * everything after its URI equals, byte for byte, that part of a request which {@link
  * RequestDecoder} has accepted. Whatever else is unusual or invalid does not match, and goes to
- * that class. See journal/http-checks.md.
+ * that class. See journal/decisions/http-checks.md.
  */
 final class CheckRequestMatcher {
   private static final byte[] PREFIX = "GET /v1/contains?".getBytes(US_ASCII);

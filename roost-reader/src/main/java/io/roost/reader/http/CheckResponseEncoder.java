@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes the responses to checks. One event loop owns an instance.
  *
  * <p>They hold only numbers, segment names and store ids, none of which needs escaping. See
- * journal/http-checks.md for the cost of Jackson and of Netty's encoder.
+ * journal/decisions/http-checks.md for the cost of Jackson and of Netty's encoder.
  */
 final class CheckResponseEncoder {
   private static final VarHandle LONGS =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once a round is long, connections with a deep backlog take turns, one in each round, and their
  * requests queue in TCP. Refusing a cache hit costs about as much as answering it, so too many such
  * connections are refused whole, with a probability that rises as the round goes on. Refusing all
- * at once would leave too few to keep the event loop busy (journal/reader-memory.md).
+ * at once would leave too few to keep the event loop busy (journal/decisions/reader-memory.md).
  */
 final class BacklogShedder {
   private static final int DEEP_BACKLOG_BYTES = 8 << 10;

@@ -6,8 +6,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Delays the short replies of one event loop's round until several connections have been read, so
- * that the memory accesses of their checks overlap. See journal/resp-throughput.md. Only the event
- * loop uses an instance.
+ * that the memory accesses of their checks overlap. See journal/decisions/resp-throughput.md. Only
+ * the event loop uses an instance.
  */
 final class FlushBatch {
   /** Bounds the delay of a reply, and with the next limit the bytes that no budget covers. */

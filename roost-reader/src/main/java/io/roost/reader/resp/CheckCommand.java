@@ -7,7 +7,7 @@ import static io.roost.reader.resp.IdArguments.readWord;
 /**
  * A reusable view of a {@code GETBIT} or {@code SISMEMBER} command, parsed eight bytes at a time.
  * It accepts only what {@link RespCommand} would parse to the same check, and leaves every other
- * input, errors included, to that class. See journal/resp-throughput.md.
+ * input, errors included, to that class. See journal/decisions/resp-throughput.md.
  */
 final class CheckCommand {
   /** The parser reads, but ignores, up to this many bytes after the limit. */

@@ -8,8 +8,9 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * What a run must show: each is a value of its {@link Measurements} with a limit. An expected
- * failure is a target that the fleet misses on some seeds today. journal/fleet-simulation.md gives
- * its cause, and it becomes required when that is fixed.
+ * failure is a target that the fleet misses on some seeds today.
+ * journal/decisions/fleet-simulation.md gives its cause, and it becomes required when that is
+ * fixed.
  */
 public enum Invariant {
   ONE_PLACEMENT(

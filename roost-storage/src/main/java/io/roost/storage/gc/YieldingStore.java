@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /**
  * Limits a collector's concurrent requests, so that it leaves a throttling store to the readers. A
  * throttled request halves the limit, and successes raise it by one in four round trips.
- * Thread-safe. See journal/million-segments.md.
+ * Thread-safe. See journal/decisions/million-segments.md.
  */
 final class YieldingStore extends InterceptingObjectStore {
   static final int MIN_LIMIT = 8;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the versions of one segment that may name an id. Blocking and thread-safe.
  *
  * <p>Invariant: blocks only select the versions to read. A missing or damaged block selects all of
- * its range, so it costs time and never changes an answer. See journal/history-by-id.md.
+ * its range, so it costs time and never changes an answer. See journal/decisions/history-by-id.md.
  */
 public final class IdIndex {
   /** Leaves most of a writer's store connections to its loads. */

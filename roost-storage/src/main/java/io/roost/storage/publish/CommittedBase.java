@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It replaces only reads. That batch uploads nothing until this version has its record, and
  * verifies the stored pointer before its compare-and-swap. An outdated instance therefore acts as a
- * pointer that was read before a stall. See journal/hot-list-pipeline.md.
+ * pointer that was read before a stall. See journal/decisions/hot-list-pipeline.md.
  */
 public final class CommittedBase {
   /** A derivation holds two versions in memory, so a longer object is downloaded instead. */

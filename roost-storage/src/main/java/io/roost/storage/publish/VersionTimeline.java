@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A version had committed when this process first observed it or a later one, and its {@link
  * SendTime} says how long before the commit its loads were sent. A send time from the same clock
- * needs no observation. See journal/load-start.md.
+ * needs no observation. See journal/decisions/load-start.md.
  */
 final class VersionTimeline {
   /** A load that takes longer, such as a slow upload, counts as sent this long before its swap. */

@@ -26,7 +26,7 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  *
  * <p>The requests of one second differ only in their path, because {@code Range} and {@code
  * If-None-Match} need not be signed. So a request costs one digest and one HMAC. The SDK's signer
- * was the largest cost of reading a small object (journal/small-objects.md).
+ * was the largest cost of reading a small object (journal/decisions/small-objects.md).
  */
 final class GetSigner {
   private static final String ALGORITHM = "AWS4-HMAC-SHA256";

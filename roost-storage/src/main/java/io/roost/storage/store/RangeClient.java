@@ -32,7 +32,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Sends GETs without the SDK's request pipeline, which costs several times the transfer of a page
- * (journal/ranged-reads.md). Thread-safe. Interrupting a thread aborts its request.
+ * (journal/decisions/ranged-reads.md). Thread-safe. Interrupting a thread aborts its request.
  *
  * <p>A connection is reused only after its response was read to the end. A request that gets no
  * response on a reused connection is repeated once on a new one, because servers close idle

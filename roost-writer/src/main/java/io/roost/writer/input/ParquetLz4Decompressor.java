@@ -13,7 +13,7 @@ import net.jpountz.lz4.LZ4Factory;
 /**
  * Decodes Parquet's codec LZ4, which is Hadoop's framing or, from some writers, one raw block.
  * Hardwood's own decoder returns wrong values for some valid pages: see
- * journal/parquet-hadoop-lz4.md.
+ * journal/bugs/parquet-hadoop-lz4.md.
  */
 final class ParquetLz4Decompressor implements Decompressor {
   /** All codecs. Without a libdeflate pool, every host decodes gzip with the JDK. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads and decodes the pages of one column chunk. It calls Hardwood's internal page API, because
  * the public reader misreads Spark's LZ4 and refuses fastparquet's files: see
- * journal/parquet-32-bit-dictionary-index.md. Not thread-safe.
+ * journal/bugs/parquet-32-bit-dictionary-index.md. Not thread-safe.
  */
 final class ParquetPages {
   private static final int READ_LENGTH = 4 << 20;

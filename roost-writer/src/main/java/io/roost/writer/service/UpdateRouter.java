@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader is only a hint. A forwarder is a proxy that retries on itself, and every copy of a
  * request has the same load id or event times. A forwarded request is never forwarded again. See
- * journal/hot-list-pipeline.md.
+ * journal/decisions/hot-list-pipeline.md.
  */
 final class UpdateRouter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UpdateRouter.class);

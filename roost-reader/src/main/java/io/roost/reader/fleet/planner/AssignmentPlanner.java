@@ -23,7 +23,7 @@ import java.util.Set;
  * in the order of their hits per byte, and so are the pages that placement by range duplicates.
  */
 public final class AssignmentPlanner {
-  /** The share of the fleet's cache that copies may take. See journal/placement.md. */
+  /** The share of the fleet's cache that copies may take. See journal/decisions/placement.md. */
   public static final double DEFAULT_COPY_SHARE = 0.1;
 
   static final int MAX_RULE_COUNT = 2048;

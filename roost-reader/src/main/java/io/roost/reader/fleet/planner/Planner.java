@@ -42,7 +42,7 @@ public final class Planner {
 
   /**
    * The shares of its new slots that a reader serves in turn. All at once would find its code
-   * uncompiled and its expressions unparsed. See journal/tenants-by-range.md.
+   * uncompiled and its expressions unparsed. See journal/decisions/tenants-by-range.md.
    */
   private static final double[] MOVE_SHARES = {1 / 16.0, 1 / 8.0, 1 / 4.0, 1 / 2.0, 3 / 4.0, 1};
 

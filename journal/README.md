@@ -1,0 +1,395 @@
+# Journal
+
+Each decision has its problem, the options with their numbers, and the wrong guesses. Each bug has its cause, its fix and its test.
+Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
+
+## Decisions
+
+- [Making failures final: abort records, policy revisions and format 3](decisions/abort-records.md)
+- [Admission by queue delay](decisions/admission-by-queue-delay.md)
+- [Admission](decisions/admission.md)
+- [Backup and restore as commands](decisions/backup-and-restore.md)
+- [One evaluator for batches](decisions/batch-evaluator.md)
+- [The benchmark's data and driver](decisions/benchmark-design.md)
+- [BUCKET](decisions/buckets.md)
+- [Cache policy, cached form and prefetch](decisions/cache-policy.md)
+- [Campaigns that start on uncached audiences](decisions/campaign-starts.md)
+- [Announcing many publishes through one head](decisions/catalog-announcements.md)
+- [Recovering from catalog damage](decisions/catalog-damage.md)
+- [250 versions a second in a catalog of 1 million segments](decisions/catalog-tail.md)
+- [Ceph could not publish](decisions/ceph-conditions.md)
+- [Change sets](decisions/change-sets.md)
+- [Check latency](decisions/check-latency.md)
+- [Faults of the check path](decisions/check-path-faults.md)
+- [Start-up time of a CLI query](decisions/cli-startup.md)
+- [Hedging and failure detection](decisions/client-failover.md)
+- [The Java client under overload](decisions/client-under-overload.md)
+- [Large batches on a cold cache](decisions/cold-batches.md)
+- [The first cold starts at the full rate](decisions/cold-start-collapse.md)
+- [The collector starved the readers](decisions/collector-request-rate.md)
+- [Any mix of additions and removals in one version](decisions/combined-removals.md)
+- [Count kernels](decisions/count-kernels.md)
+- [Credentials, read-only containers and proxies](decisions/deployment.md)
+- [Self-contained blocks on disk](decisions/disk-blocks.md)
+- [The disk tier](decisions/disk-tier.md)
+- [Event time](decisions/event-time.md)
+- [A failed read is no rollback](decisions/failed-read-is-no-rollback.md)
+- [Checking the promises on real processes](decisions/fault-harness.md)
+- [Testing resends, cancellations and backups on real processes](decisions/fault-test-of-retries.md)
+- [Fetch scheduling under lost responses and throttling](decisions/fetch-scheduling.md)
+- [From 8 readers to 200](decisions/fleet-scale.md)
+- [A simulation of the real control plane, and its first four fixes](decisions/fleet-simulation.md)
+- [A writer hedges its small writes](decisions/hedged-writes.md)
+- [The history of an id, and the lifetimes of updates and segments](decisions/history-by-id.md)
+- [An unsubscribe in under 1.5 s](decisions/hot-list-pipeline.md)
+- [The CPU time of HTTP checks](decisions/http-checks.md)
+- [An idle reader's CPU time](decisions/idle-reader.md)
+- [What an input reader may assume](decisions/input-validation.md)
+- [A heuristic may refuse an input, but never chooses its reading](decisions/inputs-never-choose-a-reading.md)
+- [`name@latest`](decisions/latest-version.md)
+- [The start of a load, and of its repeats](decisions/load-start.md)
+- [Load throughput and memory](decisions/load-throughput.md)
+- [Membership and failover](decisions/membership.md)
+- [The segments that hold an id](decisions/memberships.md)
+- [Enforcing the memory limit](decisions/memory-monitor.md)
+- [The Java client merges queued single checks](decisions/merged-checks.md)
+- [Publishes, collections and rebuilds with a million segments](decisions/million-segments.md)
+- [Where the misses above the bound came from](decisions/misses-above-the-bound.md)
+- [Deadlines in native frames, and what the check frames keep](decisions/native-request-context.md)
+- [The benchmark of the peak target](decisions/peak-benchmark.md)
+- [`peak` on 48 machines: where the time goes](decisions/peak-on-48-machines.md)
+- [Filling from peers](decisions/peer-fills.md)
+- [Placement of large segments](decisions/placement.md)
+- [What reports and rates cost the planner](decisions/planner-cost.md)
+- [Deleted and restored pointers](decisions/pointer-damage.md)
+- [Prefetch in large ranges](decisions/prefetch.md)
+- [Python checks over the native protocol](decisions/python-native-checks.md)
+- [Retries in the Python client](decisions/python-retries.md)
+- [Ranged reads without the SDK's pipeline](decisions/ranged-reads.md)
+- [The reader's catalog table](decisions/reader-catalog.md)
+- [A reader's heap under the peak workload](decisions/reader-heap-at-peak.md)
+- [A reader's memory cap and overload](decisions/reader-memory.md)
+- [Health checks in a store outage](decisions/readiness-in-outage.md)
+- [Replacing a hot segment](decisions/replacing-a-hot-segment.md)
+- [RESP errors and partial replies that look like answers](decisions/resp-errors-and-partial-replies.md)
+- [GETBIT per server core](decisions/resp-throughput.md)
+- [Restarts and handovers](decisions/restart-and-handover.md)
+- [Restored catalogs and buckets](decisions/restored-stores.md)
+- [One retry budget, earned only by replies](decisions/retry-budget.md)
+- [What final refusals broke, and what a review of the load protocol found](decisions/review-of-the-load-protocol.md)
+- [Executing a billion-id scan in a small reader](decisions/scan-execution.md)
+- [Runs with one owner per partition](decisions/single-owner-runs.md)
+- [Filling disks with 200,000 small objects](decisions/small-objects.md)
+- [The Java client splits a batch by replica](decisions/split-batches.md)
+- [One reader's store reads hang](decisions/stalled-store-reads.md)
+- [Simulating the storage protocols](decisions/storage-simulation.md)
+- [Checksums, timeouts and credentials of the S3 client](decisions/store-client.md)
+- [Store identity](decisions/store-identity.md)
+- [One queue for store reads, with a rate as its budget](decisions/store-read-queue.md)
+- [One reader for all operands of a tenant's check](decisions/tenants-by-range.md)
+- [Test store: durability and write throughput](decisions/test-store.md)
+- [Tokens with names and rights](decisions/token-rights.md)
+- [roost top, and the misses at other cache sizes](decisions/top.md)
+- [Building a set from shuffled ids](decisions/unsorted-input.md)
+- [Streaming unsubscribes](decisions/unsubscribes.md)
+- [Rules that keep an acknowledged addition](decisions/update-rules.md)
+- [A saved version is its number and a tag](decisions/version-tags.md)
+- [Writes state their own preconditions](decisions/write-preconditions.md)
+
+## Bugs
+
+- [A timed-out policy change overwrote a later one](bugs/abandoned-policy-change.md)
+- [An abandoned replacement overwrote a newer version](bugs/abandoned-replacement.md)
+- [Lost store responses filled a writer's queue of additions](bugs/addition-markers-block-queue.md)
+- [An admitted scan waited for 10 s and was then refused](bugs/admitted-scan-refused.md)
+- [A removal erased a later addition that a writer had dated back](bugs/backdated-addition-erased.md)
+- [`--quoting backslash` loaded wrong ids from MySQL exports](bugs/backslash-option-shifts-mysql-ids.md)
+- [Hedges of batches repeat store reads](bugs/batch-hedges-repeat-store-reads.md)
+- [Retention ended early if both wall clocks jumped](bugs/both-clocks-jump.md)
+- [Cached HTTP checks were refused while cold checks waited](bugs/cached-http-check-refused.md)
+- [Cached checks of a replaced version waited for the store](bugs/cached-pinned-check-waits-for-store.md)
+- [A cancelled Python load forgot its start](bugs/cancelled-removal-repeat.md)
+- [Cancelled checks and batches stayed attached to store reads](bugs/cancelled-requests-stay-attached.md)
+- [The chart's scheduling and upgrades](bugs/chart-scheduling.md)
+- [The chart accepted wrong values, and rendered invalid objects (partly fixed)](bugs/chart-values.md)
+- [Pinned virtual threads deadlocked a starting reader](bugs/class-loading-deadlock.md)
+- [An unreadable clock log ended `verify` before any segment](bugs/clock-log-aborts-verify.md)
+- [The clock log counted across a corrected jump](bugs/clock-log-spans-corrected-jump.md)
+- [A clock that was up to 3 s behind lost an addition](bugs/clock-skew-misorders-command.md)
+- [A load committed after its caller had left](bugs/closed-caller-still-commits.md)
+- [Connections far over the limit got no refusal](bugs/closed-without-refusal.md)
+- [Large cold batches were admitted and then timed out](bugs/cold-batches-time-out.md)
+- [With many cached versions, a collected pin was answered for 55 s (open)](bugs/collected-pin-answered-for-a-minute.md)
+- [A scan of a collected version was answered](bugs/collected-version-answered.md)
+- [Combined additions lost their sources and notes](bugs/combined-additions-lost-annotations.md)
+- [A late redelivery added a removed id back](bugs/combined-load-ids-expired.md)
+- [The fault test reached one case only by chance](bugs/combined-update-coverage.md)
+- [A load id committed after a command reported its conflict](bugs/command-conflict-is-not-final.md)
+- [Concatenated Parquet files loaded only the first file's ids](bugs/concatenated-parquet.md)
+- [A load committed after its repeat had got `conflict`](bugs/conflict-before-late-commit.md)
+- [A copy of the bucket had the same store id](bugs/copy-has-same-store-id.md)
+- [Skipped reads leaked fetch buffers](bugs/count-skip-buffer-leak.md)
+- [A damaged read of a marker let a resend erase a later addition](bugs/damaged-marker-read-repeats-removal.md)
+- [Dead pooled connections extended an outage](bugs/dead-pooled-connections-extend-outage.md)
+- [A removal at a paused writer erased a later addition](bugs/delayed-removal.md)
+- [A deletion or rollback ignored its request's body](bugs/delete-ignores-body.md)
+- [Clients took every file descriptor](bugs/descriptor-limit.md)
+- [A damaged disk block stops a replacement until its key is deleted](bugs/disk-damage-blocks-replacement.md)
+- [The JVM's DNS cache extended a store outage](bugs/dns-cache-extends-outage.md)
+- [A drain dropped a request that was still arriving](bugs/drain-drops-partial-request.md)
+- [A drain left an answered request's marker](bugs/drain-leaves-request-marker.md)
+- [A dry run approved loads that fail](bugs/dry-run-used-load-id.md)
+- [An empty 200 counted as a write](bugs/empty-200-acknowledges-missing-object.md)
+- [An empty input passed the guard beside another](bugs/empty-input-beside-another.md)
+- [An escaped delimiter in every row loaded the neighbouring column](bugs/escaped-delimiter-shifts-column.md)
+- [`roost export` took any 200 for the result](bugs/export-accepts-any-200.md)
+- [An export dropped or gained an ACL](bugs/export-changes-acl.md)
+- [Valid expressions with many operands failed](bugs/export-command-header-limit.md)
+- [Admitted exports exceeded the connection buffers](bugs/export-evicted.md)
+- [An export produced data in a store outage](bugs/export-in-outage.md)
+- [`roost export -o` made a private file readable](bugs/export-resets-file-mode.md)
+- [A paused reader at a host name's first address was never left](bugs/export-waits-on-paused-address.md)
+- [`roost export` waited five minutes for a paused reader](bugs/export-waits-on-paused-reader.md)
+- [`roost export -o` gave an ACL's mask to the file's group](bugs/export-widens-acl.md)
+- [An existing disk cache directory stayed world-readable](bugs/extents-directory-permissions.md)
+- [A slow load conflicted with an old version of f3adcc0](bugs/f3adcc0-version-conflicts.md)
+- [`repair` skipped the last version of f3adcc0](bugs/f3adcc0-version-skipped.md)
+- [A failed fallback cancelled a peer's attempt](bugs/failed-fallback-cancels-attempt.md)
+- [Warm caches fetched twice after an outage (partly fixed)](bugs/fetches-after-outage.md)
+- [A starting writer's threads race to create the first head (no bug)](bugs/first-head-race.md)
+- [Partitions by a flag or by parts of a date were refused](bugs/flag-and-date-partitions-refused.md)
+- [A clock that was ahead lost an addition](bugs/future-timestamp-counts-as-earlier.md)
+- [A record in a version gap overwrote the key of a replayed addition](bugs/gap-record-overwrites-load-key.md)
+- [A collection deleted the last good version beside a corrupt one](bugs/gc-beside-corrupt-current-object.md)
+- [`gc` deleted the last readable version](bugs/gc-deletes-last-good-version.md)
+- [`roost gc` deleted what a writer's longer retention kept](bugs/gc-ignores-writer-retention.md)
+- [`HandoverTest` waits for saved rates before a crash (no bug)](bugs/handover-test-waits-for-rates.md)
+- [Headerless parts below an id and a date loaded another column](bugs/headerless-id-partition-above-date.md)
+- [The liveness probe failed at the connection limit](bugs/healthz-at-connection-limit.md)
+- [Liveness probes waited behind idle connections](bugs/healthz-waits-in-accept-queue.md)
+- [A late PUT recreated an addition's marker](bugs/hedged-marker-outlives-addition.md)
+- [History requests had no budget](bugs/history-without-budget.md)
+- [Clients never left the first reader of a host name](bugs/host-name-pins-first-reader.md)
+- [A hanging disk read blocked the shutdown](bugs/hung-disk-blocks-shutdown.md)
+- [An id partition above a date loaded the wrong column](bugs/id-partition-above-date.md)
+- [An answered request deleted the marker of an identical one](bugs/identical-addition-deletes-marker.md)
+- [A freeze got the result of an earlier one](bugs/identical-freeze-gets-stale-result.md)
+- [An identical request was acknowledged and not applied](bugs/identical-request-acknowledged-unapplied.md)
+- [Idle readers read a cached segment again (partly fixed)](bugs/idle-readers-read-again.md)
+- [A restore that copies only changed keys is not detected (open)](bugs/incremental-restore-undetected.md)
+- [Intact multipart inputs were refused](bugs/intact-multipart-input-refused.md)
+- [The repeat of an interrupted repair revived lost versions](bugs/interrupted-repair-revives-lost-versions.md)
+- [An iterator ended early after its client was closed](bugs/iterator-ends-early-after-close.md)
+- [An iterator failed long after an outage had ended](bugs/iterator-throws-old-failure.md)
+- [Java checks kept returning to readers that had lost the store](bugs/java-readers-cut-from-store.md)
+- [The Java send recipe missed an unsubscribe after a restore](bugs/java-send-recipe-stale-across-gap.md)
+- [A starting reader that took the lease restored outdated members](bugs/joining-planner-stale-members.md)
+- [Behind a load balancer, clients stayed on an unready reader](bugs/keep-alive-pins-unready-reader.md)
+- [After a short partition, a caller's resend outlasted its marker](bugs/keepalive-abort-outlasts-marker.md)
+- [A default fastparquet file of 40 million ids was refused](bugs/large-parquet-page-refused.md)
+- [Pending history reads retained whole pointers](bugs/large-pointers-exhaust-reader-heap.md)
+- [A last-seen version hides a lost `@>=N`](bugs/last-seen-hides-lost-version.md)
+- [A late DELETE removed a newer request's marker (partly fixed)](bugs/late-delete-removes-newer-marker.md)
+- [A stalled addition added a removed id back after its copy](bugs/late-original-adds-id-back.md)
+- [A failed PUT recreated an answered request's marker](bugs/late-put-orphans-marker.md)
+- [Lettuce shifts the answers of a replayed SMISMEMBER](bugs/lettuce-replay-shifts-answers.md)
+- [A backup that was taken during additions could not be repaired](bugs/live-copy-cannot-be-verified-or-repaired.md)
+- [Loads failed after a restart of MinIO](bugs/loads-fail-after-minio-restart.md)
+- [Replaced versions outlast a long retention without a writer (open)](bugs/long-retention-without-writer.md)
+- [A running collection ignored a longer retention](bugs/longer-retention-ignored-by-running-collection.md)
+- [Two lost responses failed a check of a minimum version](bugs/lost-responses-fail-minimum-version.md)
+- [A second minimum version was answered from an old tombstone](bugs/lower-minimum-serves-old-tombstone.md)
+- [A rebuild on MinIO dropped a name that ends in `__XLDIR__`](bugs/minio-rebuild-drops-reserved-name.md)
+- [Recording an existing version on MinIO retried for 30 s](bugs/minio-record-retry-livelock.md)
+- [MinIO's 499 counted as a refusal](bugs/minio-restart-failed-load-is-published.md)
+- [A transcoded byte order mark turned the first id into a header](bugs/misdecoded-bom-drops-first-id.md)
+- [The miss ratio alert counted disk hits](bugs/miss-ratio-alert-counts-disk-hits.md)
+- [`segment_not_found` was answered in a store outage](bugs/missing-segment-reported-in-outage.md)
+- [Missing settings were never rewritten](bugs/missing-settings-never-rewritten.md)
+- [No option loaded a MySQL export with a CR in a field](bugs/mysql-outfile-carriage-return.md)
+- [`--column user_id --header` discarded an id](bugs/named-column-header-drops-id.md)
+- [A burst of native allocations passed the memory limit](bugs/native-burst-exceeds-memory-limit.md)
+- [Idle connections kept the table of their largest burst](bugs/native-table-growth.md)
+- [In a new bucket, any clock skew could lose an addition](bugs/new-probe-key-waives-clock-check.md)
+- [A balancer's retry applied a load twice](bugs/nginx-default-retry.md)
+- [No alert fired for a missing or truncated object](bugs/no-alert-for-missing-or-truncated-object.md)
+- [pandas' column name `0` was loaded as an id](bugs/numeric-header-adds-id-0.md)
+- [Object Lock and versioned buckets](bugs/object-lock-and-versioned-buckets.md)
+- [A retry was refused after 1,024 versions](bugs/old-marker-refuses-retry.md)
+- [A publisher of b4ced8b drops additions](bugs/old-publisher-drops-addition.md)
+- [An addition of b050df6's Python client was refused in an upgrade](bugs/old-python-addition-refused-after-restart.md)
+- [A reader of b050df6 gave a copy the original's store id](bugs/old-reader-merges-store-ids.md)
+- [An old update starved its writer](bugs/old-start-starves-writer.md)
+- [One large batch can still move a replica (open)](bugs/one-batch-still-moves-replica.md)
+- [One reader whose data reads failed made cold Java checks time out](bugs/one-slow-reader-fails-java-checks.md)
+- [One reader whose data reads failed stalled its peers](bugs/one-slow-reader-stalls-peers.md)
+- [A writer survived an `OutOfMemoryError` and never published again](bugs/out-of-memory-disables-writer.md)
+- [Retries nested, or restarted for each segment](bugs/outage-stalls-gc-and-verify.md)
+- [Checks and small batches timed out in an overload (partly open)](bugs/overload-ends-as-timeout.md)
+- [Without owner routing, an overloaded reader was never left](bugs/overloaded-seed-not-left.md)
+- [A load's own version floor counted as a policy change](bugs/own-version-floor-drops-load.md)
+- [A Parquet file of 40,000 ids was published as one id](bugs/parquet-32-bit-dictionary-index.md)
+- [Parquet footers were outside the memory budget](bugs/parquet-footer-memory.md)
+- [A gzip Parquet page's checksum was ignored](bugs/parquet-gzip-crc-ignored.md)
+- [Spark's LZ4 Parquet files loaded wrong ids](bugs/parquet-hadoop-lz4.md)
+- [A small Parquet body exhausted a writer's heap](bugs/parquet-input-exits-writer.md)
+- [fastparquet's `has_nulls="infer"` was refused or misread](bugs/parquet-missing-repetition-type.md)
+- [A damaged Parquet page header hung the load](bugs/parquet-page-length-hang.md)
+- [A wildcard bypassed the check of partition keys](bugs/partition-by-id-column-wildcard.md)
+- [An export partitioned by its id column loaded another column](bugs/partition-by-id-column.md)
+- [A response that a partition lost counted as received](bugs/partition-counts-as-delivery.md)
+- [A partitioned writer added a removed id back](bugs/partitioned-original-adds-id-back.md)
+- [A partitioned policy change overwrote a later one](bugs/partitioned-policy-change-overwrites.md)
+- [A partitioned rollback with a load id committed after its caller gave up](bugs/partitioned-rollback-commits.md)
+- [A load listed its parts before it started](bugs/parts-listed-before-start-version.md)
+- [A reader could not join while the planner was at its connection limit](bugs/peers-at-connection-limit.md)
+- [A planner lost its actions, and never stepped down](bugs/planner-lost-its-actions.md)
+- [Checks and additions waited for a listing of all retained versions](bugs/pointer-read-lists-retained-versions.md)
+- [`verify` and `repair` never finished on a busy segment](bugs/pointer-verification-livelock.md)
+- [A policy change in the request's body was ignored](bugs/policy-patch-ignores-body.md)
+- [A repeated policy change was acknowledged without its settings copy](bugs/policy-repeat-skips-settings.md)
+- [A proxy's 404 counted as a missing key](bugs/proxy-404-forgets-load-ids.md)
+- [A balancer's retry hid an unknown outcome](bugs/proxy-retry-hides-unknown-outcome.md)
+- [`publish-all` continued after a store failure with an unknown outcome](bugs/publish-all-continues-after-store-failure.md)
+- [`publish-all` published `opted-out.eu` over `opted-out`](bugs/publish-all-dotted-name.md)
+- [`publish-all` of 400 directories ran out of memory](bugs/publish-all-parts-out-of-memory.md)
+- [A second `publish-all` overwrote a newer load](bugs/publish-all-repeat-overwrites-newer-load.md)
+- [`publish-all s3://...` reported a missing local file](bugs/publish-all-s3-directory.md)
+- [`publish_ids` took 33 bytes for each id](bugs/publish-ids-memory.md)
+- [An abandoned TLS read consumed bytes of another file](bugs/python-abandoned-read-consumes-file.md)
+- [AsyncClient ignored a cancellation that arrived as its connection opened](bugs/python-async-cancellation-lost.md)
+- [A large Python batch stayed on a paused reader](bugs/python-batch-stays-on-paused-reader.md)
+- [A Python count waited for its whole timeout on a dead machine](bugs/python-count-waits-on-dead-host.md)
+- [Python hid earlier failures, and leaked an httpx exception](bugs/python-error-messages.md)
+- [Python's freeze accepted a lost version outside a gap](bugs/python-freeze-accepts-unrecorded-version.md)
+- [Python's freeze ignored a lost last-seen version](bugs/python-freeze-ignores-last-seen.md)
+- [Python's freeze needed the record of an old version](bugs/python-freeze-needs-old-record.md)
+- [A Python cursor failed after a deletion on a restored store](bugs/python-hidden-minimum-breaks-cursor.md)
+- [A history page made a Python client refuse a segment](bugs/python-history-page-blocks-segment.md)
+- [Keep-alive pinned Python to a failing address of a host name](bugs/python-keep-alive-pins-host-name.md)
+- [Each refusing address cost Python a backoff](bugs/python-loses-address-fallback.md)
+- [Python read an old tombstone after its own publish](bugs/python-lower-minimum-serves-old-tombstone.md)
+- [A probe absorbed the cancellation of a Python count](bugs/python-probe-absorbs-cancellation.md)
+- [Behind a balancer, a refused load was published later (partly fixed)](bugs/python-refusal-behind-balancer-commits.md)
+- [A Python removal waited 300 s after a partition](bugs/python-removal-stalls-after-partition.md)
+- [A Python repeat published the rest of an iterator](bugs/python-repeat-consumed-iterator.md)
+- [Python calls without retries alternated between two failing readers](bugs/python-revisit-hides-healthy-reader.md)
+- [Python counts, pages and splits waited five minutes for a paused reader](bugs/python-scan-waits-on-paused-reader.md)
+- [A Python load started late on a slow link](bugs/python-slow-link-late-start.md)
+- [Stale addresses used up Python's retry timeout](bugs/python-stale-addresses-beside-dead-url.md)
+- [The Python client never left a failing server](bugs/python-stuck-on-foreign-server.md)
+- [The query commands dropped a second minimum](bugs/query-commands-drop-second-minimum.md)
+- [After a restore, query commands refused every new segment](bugs/query-commands-refuse-new-segments.md)
+- [A query load accepted a minimum version that a restore had lost](bugs/query-load-accepts-lost-version.md)
+- [A repair that lost a race printed `republished`](bugs/racing-repair-ignores-object.md)
+- [Intact inputs on `minio --no-compat` are refused (open)](bugs/random-etag-input-refused.md)
+- [Read-only readers of b050df6 refuse the client of a new reader](bugs/read-only-mixed-fleet-refuses-client.md)
+- [The read token could publish](bugs/read-token-publishes.md)
+- [A paused reader of the benchmark got SIGHUP](bugs/reader-exit-after-pause.md)
+- [Readers listed all retained versions again](bugs/reader-still-lists-retained-versions.md)
+- [A restarted reader was ready with an empty cache](bugs/ready-before-admission.md)
+- [After a restart of the fleet, a reader was ready alone and empty](bugs/ready-before-loaded.md)
+- [Recomputation stopped at the gap of a restore](bugs/recomputation-across-a-gap.md)
+- [A refused load keeps its start (kept on purpose)](bugs/refused-attempt-binds-load-id.md)
+- [A writer never combined a removal with additions](bugs/removal-never-combined.md)
+- [`repair` deleted a segment whose object was missing](bugs/repair-deletes-segment-without-object.md)
+- [`repair` reset a policy that it could not read](bugs/repair-drops-unrecoverable-policy.md)
+- [`repair`, `gc` and `verify` ignored an unconfirmed restore](bugs/repair-ignores-unconfirmed-restore.md)
+- [`repair` read one key for every addition](bugs/repair-reads-every-load-key.md)
+- [A repair without pointer and settings revived skipped versions](bugs/repair-revives-skipped-versions.md)
+- [A repair long after a restore skipped versions that had been served](bugs/repair-skips-served-versions.md)
+- [A repeat needed the previous version's record](bugs/repeat-fails-without-predecessor-record.md)
+- [A repeat in another process got a new start version](bugs/repeat-on-another-client.md)
+- [The advised repeat waived a guard](bugs/repeat-with-base-drops-addition.md)
+- [A repeated first id was refused as a total](bugs/repeated-id-refused-as-total.md)
+- [A repeat was acknowledged although its object was missing](bugs/repeated-load-acknowledged-without-object.md)
+- [A replay applied a removal again, but not the later addition](bugs/replay-across-history-gap.md)
+- [The documented replay removed an id from a complete backup](bugs/replay-of-load-without-id.md)
+- [A replay that overlaps the backup lost an addition](bugs/replay-overlaps-the-backup.md)
+- [The replay after a restore repeated loads that the copy had](bugs/replay-repeats-copied-loads.md)
+- [The replay after a restore skipped loads whose objects the copy lacked](bugs/replay-skips-loads-without-objects.md)
+- [After `repair --object none`, a replay with the original load ids failed](bugs/replay-with-own-ids-fails-after-none.md)
+- [The restore steps gave a replayed base a number that always conflicted](bugs/replayed-base-conflicts-with-repair.md)
+- [The replay after a restore froze later operands](bugs/replayed-freeze-reads-later-operands.md)
+- [The replay after a restore gave a rollback another target](bugs/replayed-rollback-has-wrong-target.md)
+- [The replay after a restore kept a load that had been rolled back](bugs/replayed-rollback-keeps-bad-load.md)
+- [The restore steps had no target for some replayed rollbacks](bugs/replayed-rollback-target-has-no-object.md)
+- [Replayed unsubscribes were acknowledged and not applied](bugs/replayed-unsubscribes-lost-after-restore.md)
+- [A resent addition undid a queued removal](bugs/resent-addition-passes-queued-removal.md)
+- [The reset of a caller that had timed out counted as a delivery](bugs/reset-counts-as-delivery.md)
+- [An oversized command's error answered an earlier command](bugs/resp-error-answers-other-command.md)
+- [Redis and plain HTTP clients accept another store (partly fixed)](bugs/resp-foreign-store.md)
+- [A long Redis pipeline deadlocked with the reader](bugs/resp-pipeline-deadlock.md)
+- [A pipeline hung in a store outage](bugs/resp-pipeline-hangs-in-outage.md)
+- [Redis replies answered the wrong commands](bugs/resp-refusal-shifts-buffered-replies.md)
+- [A Redis client that read steadily was refused](bugs/resp-steady-consumer-refused.md)
+- [Jedis and Lettuce did not send the store's user name without a password](bugs/resp-user-name-without-password.md)
+- [Pointer reads starved the first catalog snapshot](bugs/restart-collapse.md)
+- [The restore procedure published a losing upload](bugs/restore-publishes-losing-upload.md)
+- [The repair recipe made its own cursor expire](bugs/restore-recipe-expires.md)
+- [The restore steps published a failed load](bugs/restore-steps-select-failed-load.md)
+- [A restored `keyed-versions` claimed keys that the backup lacked](bugs/restored-load-key-range.md)
+- [On a restored store, a refused load was published again (partly fixed)](bugs/restored-store-publishes-refused-load.md)
+- [A retired store id survived a restore](bugs/retired-store-id-survives.md)
+- [Retries multiplied a CPU overload](bugs/retries-multiply-overload.md)
+- [Rewriting `guard/conditions` changed the store id](bugs/rewritten-probe-key-changes-store-id.md)
+- [A rollback under a policy exceeded the memory budget](bugs/rollback-exceeds-memory-budget.md)
+- [A rollback with its target's load id did nothing](bugs/rollback-reuses-load-id.md)
+- [Parts whose keys contain `//` were omitted](bugs/s3-empty-key-component.md)
+- [A corrupt response for an `s3://` input was published as other ids](bugs/s3-input-unverified-bytes.md)
+- [A second `@>=` in one expression hid a lost version](bugs/second-minimum-hides-lost-version.md)
+- [The send recipes mailed ids that had unsubscribed](bugs/send-misses-acknowledged-unsubscribe.md)
+- [Consecutive loads conflicted on a fast store](bugs/sequential-loads-conflict-across-machines.md)
+- [A retried delete leaked stripes on a sharded test store](bugs/sharded-delete-leaks-stripes.md)
+- [Disk caches used the reserve of a shared file system](bugs/shared-disk-filled.md)
+- [A slow backup held no object of a busy segment](bugs/slow-backup-lacks-every-object.md)
+- [Slow DNS failed loads and commands](bugs/slow-dns-fails-commands.md)
+- [A slow peer was not bypassed at 150 ms of store latency](bugs/slow-peer-not-bypassed-on-slower-store.md)
+- [A slow publisher starved on the catalog head](bugs/slow-publisher-starves-on-catalog.md)
+- [One slow reader fails cold Java batches (partly fixed)](bugs/slow-reader-fails-java-batches.md)
+- [One slow response blocked a segment's additions](bugs/slow-response-blocks-additions.md)
+- [A total row cannot always be told from a name](bugs/small-ids-refused-as-total.md)
+- [A small split was refused beside two long ones](bugs/small-split-refused-beside-two.md)
+- [A headerless Spark export lost its second row](bugs/spark-backslash-hides-row.md)
+- [A timed-out attempt of an addition undid a rollback](bugs/stale-attempt-undoes-rollback.md)
+- [Load keys of lost versions were trusted](bugs/stale-load-keys-after-restore.md)
+- [An old measurement of the store's clock misordered a command](bugs/stale-store-clock-misorders-command.md)
+- [A request overtook a large upload at a stalled writer](bugs/stalled-writer-reorders.md)
+- [On a slow store, every reader read a new hot version itself](bugs/stampede-on-slow-store.md)
+- [`roost status` omitted a dead reader](bugs/status-omits-dead-reader.md)
+- [An export was cut although its client kept reading](bugs/steady-export-timeout.md)
+- [`AWS_CA_BUNDLE` was read only once](bugs/store-ca-bundle-not-reloaded.md)
+- [A lost store response moved a start version](bugs/store-fault-moves-start-version.md)
+- [A store id without a fingerprint survived a restore](bugs/store-id-survives-without-fingerprint.md)
+- [Summary rows below a user named Max loaded as ids](bugs/summary-row-below-max-loads.md)
+- [One terminating pod stopped a chart upgrade](bugs/terminating-pod-stops-rollout.md)
+- [`--column 1` of text loaded the second column where the id was empty](bugs/text-empty-tab-field-merges-columns.md)
+- [A named column of text loaded the next column where the id was empty](bugs/text-empty-tab-field-named-column.md)
+- [A pause during a TLS handshake started a load late](bugs/tls-handshake-pause-late-start.md)
+- [A voided marker exposed the next request's marker to a delete](bugs/tombstone-exposes-next-marker.md)
+- [A total above another summary row was loaded as an id](bugs/total-above-summary-row-loads.md)
+- [A total below an `Average` row, or with an unknown label, was loaded as an id](bugs/total-below-statistic-loads.md)
+- [An empty report's `Total,0` was published as the id 0](bugs/total-row-in-short-table.md)
+- [Damage in transit still marked an intact base as lost](bugs/transit-damage-still-marks-base.md)
+- [Damage in transit was taken for a corrupt object](bugs/transit-damage-taken-for-corruption.md)
+- [A truncated object in a backup left its version out of the gap](bugs/truncated-backup-object-answers-minimum.md)
+- [A truncated certificate chain or CA file replaced the good one](bugs/truncated-chain-reloaded.md)
+- [Two slow readers fail cold Java checks (open)](bugs/two-slow-readers-fail-java-checks.md)
+- [Two wide exports deadlocked a reader's scans](bugs/two-wide-exports-deadlock-scans.md)
+- [The conflict of an undone replacement named the load as its own competitor](bugs/undone-load-conflicts-with-itself.md)
+- [An earlier job's `_SUCCESS` admitted a half-written partition](bugs/unfinished-partition-old-success.md)
+- [A load id conflicted for ever after an outage](bugs/unproven-start-blocks-load-id.md)
+- [A partition hid the close of a request that was not fully read](bugs/unread-request-has-no-keepalive.md)
+- [Without a usable head, a reader keeps only 380 segments fresh (not fixed)](bugs/unusable-head-limits-fresh-segments.md)
+- [The writer ignored digests and surplus bytes](bugs/upload-integrity-ignored.md)
+- [Usage errors printed a token](bugs/usage-error-echoes-token.md)
+- [Verify discarded the damage that it had found](bugs/verify-discards-report.md)
+- [Downloads had a total timeout](bugs/verify-fails-on-slow-link.md)
+- [`verify` reported damage on a busy segment](bugs/verify-reports-damage-on-busy-segment.md)
+- [`version_not_found` was answered in a store outage](bugs/version-not-found-in-outage.md)
+- [A cut or missing part loaded although Hadoop's `.crc` file showed it](bugs/visible-export-damage.md)
+- [A restore of the whole bucket reused version numbers](bugs/whole-bucket-restore.md)
+- [Smaller scans starve an admitted wide export (partly fixed)](bugs/wide-export-starves.md)
+- [A burst of requests delays a writer's `/healthz` (open)](bugs/writer-burst-delays-healthz.md)
+- [The store id survived a restore if a writer saw the emptied bucket](bugs/writer-keeps-store-id-through-restore.md)
+- [zstd windows were outside the memory budget](bugs/zstd-window-memory.md)

@@ -1,3 +1,0 @@
-# A resent addition undid a queued removal
-
-An independent model tester found it while reviewing another fix. [load-start.md](load-start.md) has the cause and the fix.
