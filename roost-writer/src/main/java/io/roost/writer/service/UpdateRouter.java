@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Forwards the updates of a contended segment to one writer, its leader. Blocking and thread-safe.
  *
  * <p>Writers that take turns make an update wait for a version of each. So a writer that has waited
- * for another reads the segment's leader from the store, and names itself unless that one is ready.
+ * for another reads the segment's leader from the store, and names itself unless that one is ready and renews its name.
  *
  * <p>The leader is only a hint. A forwarder is a proxy that retries on itself, and every copy of a
  * request has the same load id or event times. A forwarded request is never forwarded again. See
@@ -37,6 +37,9 @@ final class UpdateRouter implements AutoCloseable {
 
   /** A route ends after this time without contention or a forwarded request. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A leader that has not renewed the hint for this long cannot write to the store. */
+  private static final Duration RENEWAL_TIMEOUT = REFRESH_INTERVAL.multipliedBy(4);
 
   final String writerId = UUID.randomUUID().toString();
 
@@ -73,20 +76,28 @@ final class UpdateRouter implements AutoCloseable {
       route.lastUseNanos = System.nanoTime();
       return forwardRequest(leader, request, localHandler);
     }
+    if (receiverId != null) {
+      useRoute(request); // The leader renews the hint for its followers.
+    }
     FullHttpResponse response = localHandler.apply(request);
-    if (route == null && publisher.wasContendedWithin(request.segment(), IDLE_TIMEOUT)) {
-      request
-          .caller()
-          .describeEndpoint(writerId)
-          .ifPresent(self -> startRoute(new SegmentRoute(request.segment(), self)));
+    if (publisher.wasContendedWithin(request.segment(), IDLE_TIMEOUT)) {
+      useRoute(request);
     }
     return response;
   }
 
-  private void startRoute(SegmentRoute route) {
-    if (routes.putIfAbsent(route.segment, route) == null) {
-      VirtualThreads.startThread(route::followLeader);
+  private void useRoute(SegmentRequest request) {
+    SegmentRoute route = routes.get(request.segment());
+    if (route != null) {
+      route.lastUseNanos = System.nanoTime();
+      return;
     }
+    request
+        .caller()
+        .describeEndpoint(writerId)
+        .map(self -> new SegmentRoute(request.segment(), self))
+        .filter(created -> routes.putIfAbsent(created.segment, created) == null)
+        .ifPresent(created -> VirtualThreads.startThread(created::followLeader));
   }
 
   private FullHttpResponse forwardRequest(
@@ -101,7 +112,8 @@ final class UpdateRouter implements AutoCloseable {
     } catch (PeerWriter.UnknownOutcomeException unknown) {
       try {
         return localHandler.apply(copy);
-      } catch (RoostException failure) {
+      } catch (RuntimeException | Error thrown) {
+        RoostException failure = RoostException.from(thrown);
         // A conflict is final for every attempt. After other errors the leader may still commit.
         if (failure instanceof OutcomeUnknownException || failure.getCode() == ErrorCode.CONFLICT) {
           throw failure;
@@ -158,8 +170,7 @@ final class UpdateRouter implements AutoCloseable {
     private boolean isInUse() {
       PeerWriter current = leader;
       return (current != null && current.hasActiveRequests())
-          || System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos()
-          || publisher.wasContendedWithin(segment, IDLE_TIMEOUT);
+          || System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos();
     }
 
     private void refreshLeader() throws InterruptedException {
@@ -169,8 +180,10 @@ final class UpdateRouter implements AutoCloseable {
         named = readLeader();
       } catch (StoreException failure) {
         LOGGER.debug("Cannot read the leader of {}: {}", segment, failure.getMessage());
+        hintChangeNanos = System.nanoTime();
       }
-      if (current != null && current.endpoint.equals(named) && current.checkReadiness()) {
+      boolean isRenewed = System.nanoTime() - hintChangeNanos < RENEWAL_TIMEOUT.toNanos();
+      if (current != null && current.endpoint.equals(named) && isRenewed && current.checkReadiness()) {
         return;
       }
       setLeader(null);
@@ -183,7 +196,7 @@ final class UpdateRouter implements AutoCloseable {
           return;
         }
         peer.close();
-        if (isReady && System.nanoTime() - hintChangeNanos < IDLE_TIMEOUT.toNanos() / 2) {
+        if (isReady && isRenewed) {
           return;
         }
       }

@@ -42,15 +42,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpdateRouterTest {
   private static final String LEADER_KEY = UpdateRouter.getLeaderKey("a");
 
-  private final ObjectStore store = createStore();
-  private final List<Writer> writers = new ArrayList<>();
+    private final List<Writer> writers = new ArrayList<>();
   private final CompletableFuture<Boolean> resumption = new CompletableFuture<>();
   private SocketFactory socketFactory = SocketFactory.getDefault();
   private SslContext tls;
+  private ObjectStore store = createStore();
+  private Socket caller;
+  private CompletableFuture<String> response;
   private Writer leader;
   private Writer follower;
   private int nextId = 1000;
@@ -82,10 +84,7 @@ class UpdateRouterTest {
 
   @Test
   void theFollowerPublishesWhatAStalledLeaderCannotRepeat() throws Exception {
-    startForwarding();
-    CompletableFuture<Boolean> stall = leader.stallAt("PUT pointers/");
-    var response = CompletableFuture.supplyAsync(() -> follower.putIds("mode=add&load_id=x", 7));
-    stall.join();
+    stallForwardedUpdate("mode=add&load_id=x", "PUT pointers/");
 
     leader.server.drainLoads(Duration.ZERO); // Its readiness probe now fails.
 
@@ -98,21 +97,30 @@ class UpdateRouterTest {
   }
 
   @Test
-  void aFailureAfterAnUnansweredForwardIsAnUnknownOutcome() throws Exception {
+  void theFollowerReplacesAReadyLeaderThatCannotWrite() throws Exception {
     startForwarding();
-    CompletableFuture<Boolean> stall = leader.stallAt("PUT pointers/");
+    var _ = leader.stallAt("PUT ");
+
+    assertThat(follower.putIds("mode=add&load_id=x", 7)).startsWith("HTTP/1.1 200");
+    assertThat(readIds().contains(7)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailureAfterAnUnansweredForwardIsAnUnknownOutcome(boolean isInternal) throws Exception {
+    stallForwardedUpdate("mode=add&load_id=x", "PUT pointers/");
     follower.beforeRequest =
         request -> {
           if (request.startsWith("PUT data/")) {
-            throw new StoreException(StoreException.Kind.REJECTED, "injected failure");
+            throw isInternal
+                ? new IllegalStateException("injected failure")
+                : new StoreException(StoreException.Kind.REJECTED, "injected failure");
           }
         };
-    var response = CompletableFuture.supplyAsync(() -> follower.putIds("mode=add&load_id=x", 7));
-    stall.join();
 
     leader.server.drainLoads(Duration.ZERO);
 
-    assertThat(response.join()).contains("outcome_unknown", "injected failure");
+    assertThat(response.join()).contains("outcome_unknown", "attempt failed");
     resumption.complete(true);
     assertThat(leader.server.drainLoads(Duration.ofMinutes(1))).isTrue();
     assertThat(readIds().contains(7)).isTrue();
@@ -120,17 +128,11 @@ class UpdateRouterTest {
 
   @Test
   void theCloseOfTheCallerEndsAForwardedRemoval() throws Exception {
-    startForwarding();
-    CompletableFuture<Boolean> stall = leader.stallAt("PUT catalog/tickets/");
-    String query = "mode=remove&start_version=" + readPointer().getVersion();
+    stallForwardedUpdate("mode=remove&start_version=1&load_id=x", "PUT catalog/tickets/");
 
-    try (Socket socket = follower.sendRequest(formatPut(query, "", 1))) {
-      stall.join();
-      socket.shutdownOutput();
-      assertThat(socket.getInputStream().readAllBytes())
-          .asString(UTF_8)
-          .contains("outcome_unknown", "its caller closed the connection");
-    }
+    caller.shutdownOutput();
+
+    assertThat(response.join()).contains("outcome_unknown", "its caller closed the connection");
   }
 
   @Test
@@ -176,6 +178,32 @@ class UpdateRouterTest {
       }
       assertThat(otherId.checkReadiness()).isFalse();
       assertThat(otherCertificate.checkReadiness()).isFalse();
+    }
+  }
+
+  /**
+   * Sends an update of id 7 that stalls in the leader. A slow machine can end the forwarding first,
+   * and then this starts again.
+   */
+  private void stallForwardedUpdate(String query, String requestPrefix) throws Exception {
+    CompletableFuture<Boolean> stall;
+    do {
+      store = createStore();
+      leader = null;
+      startForwarding();
+      stall = leader.stallAt(requestPrefix);
+      Socket socket = follower.sendRequest(formatPut(query, "", 7));
+      caller = socket;
+      response = CompletableFuture.supplyAsync(() -> readResponse(socket), Thread::startVirtualThread);
+      CompletableFuture.anyOf(stall, response).get();
+    } while (!stall.isDone());
+  }
+
+  private static String readResponse(Socket socket) {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -281,8 +309,8 @@ class UpdateRouterTest {
     }
 
     String exchange(String request) {
-      try (Socket socket = sendRequest(request)) {
-        return new String(socket.getInputStream().readAllBytes(), UTF_8);
+      try {
+        return readResponse(sendRequest(request));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
