@@ -25,6 +25,14 @@ Two writers in step read the head between the other's write of the head and of t
 which counted toward the four losses that pause every announcer. It now reads the guard and moves it on, which the guard's rule always allowed.
 A writer that has not lost for 5 s also replaces its last head without reading it, which helps only [a single busy writer](hot-list-pipeline.md).
 
+| Build, in three alternating runs on four idle cores | Acknowledgement p50, s | p99, s |
+| --- | --- | --- |
+| a37d18da | 0.93-0.94 | 2.26, 2.60, 2.07 |
+| With these changes | 0.89-0.91 | **1.80, 1.35, 1.90** |
+
+The reader had each version 0.45 s later at p99, from 56-59 kB/s. The tail is still the race for the head. Not built: one writer that announces for all, and sharing the
+read of the store's time between concurrent loads, where one hung read would hide a jump of the clock from all of them.
+
 ## Collections
 
 | Collection | Before | After |
