@@ -58,6 +58,18 @@ with 30 s each and the store on tmpfs. The others had 12 s, and the first run of
 That is 1.5-1.6 times the roofline. The cycle is about 0.5 s instead of 0.285, because it includes the catalog check and the record, and the hashing of the parts.
 Two versions a second also retain 1.4-2 times the bytes of before. Readers add about a second, since they poll and then [defer their switch](replacing-a-hot-segment.md#when-to-switch).
 
+## The cost when writers die
+
+With `--kills 2 --seconds 21`, both writers are killed and restarted, 7 s apart. In three alternating runs no update was lost:
+
+| Build | Addition, p50 | Addition, p99 | Removal, p99 |
+| --- | --- | --- | --- |
+| a37d18da | 2.12, 1.80, 1.89 | 5.61, 4.26, 5.11 | 8.98, 4.55, 7.13 |
+| With forwarding | 1.25, 1.20, 1.35 | **7.60, 5.32, 5.78** | 7.73, 5.51, 6.03 |
+
+The additions' p99 is worse. The cause was not established. The last writer has just started and has published nothing, and its batches may be too small for the backlog.
+A single kill was not measured.
+
 ## Wrong guesses
 
 - **That encoding was the cost.** It takes 50 ms for 100 MB, so copying unchanged containers was not built. Allocating 100 MB off the heap took 280 ms of page faults, so a stream alternates between two buffers.

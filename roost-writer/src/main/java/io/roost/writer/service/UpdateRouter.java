@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * Forwards the updates of a contended segment to one writer, its leader. Blocking and thread-safe.
  *
  * <p>Writers that take turns make an update wait for a version of each. So a writer that has waited
- * for another reads the segment's leader from the store, and names itself unless that one is ready and renews its name.
+ * for another reads the segment's leader from the store, and names itself unless that one is ready
+ * and renews its name.
  *
  * <p>The leader is only a hint. A forwarder is a proxy that retries on itself, and every copy of a
  * request has the same load id or event times. A forwarded request is never forwarded again. See
@@ -183,7 +184,10 @@ final class UpdateRouter implements AutoCloseable {
         hintChangeNanos = System.nanoTime();
       }
       boolean isRenewed = System.nanoTime() - hintChangeNanos < RENEWAL_TIMEOUT.toNanos();
-      if (current != null && current.endpoint.equals(named) && isRenewed && current.checkReadiness()) {
+      if (current != null
+          && current.endpoint.equals(named)
+          && isRenewed
+          && current.checkReadiness()) {
         return;
       }
       setLeader(null);

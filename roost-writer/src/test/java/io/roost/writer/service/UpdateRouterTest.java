@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpdateRouterTest {
   private static final String LEADER_KEY = UpdateRouter.getLeaderKey("a");
 
-    private final List<Writer> writers = new ArrayList<>();
+  private final List<Writer> writers = new ArrayList<>();
   private final CompletableFuture<Boolean> resumption = new CompletableFuture<>();
   private SocketFactory socketFactory = SocketFactory.getDefault();
   private SslContext tls;
@@ -194,7 +194,8 @@ class UpdateRouterTest {
       stall = leader.stallAt(requestPrefix);
       Socket socket = follower.sendRequest(formatPut(query, "", 7));
       caller = socket;
-      response = CompletableFuture.supplyAsync(() -> readResponse(socket), Thread::startVirtualThread);
+      response =
+          CompletableFuture.supplyAsync(() -> readResponse(socket), Thread::startVirtualThread);
       CompletableFuture.anyOf(stall, response).get();
     } while (!stall.isDone());
   }
