@@ -98,5 +98,5 @@ The last row depends on the run and not on the build: the third pair had the qui
 the cache thread and the compiler about 1.6 of the two are busy. I did not change that, and did not find which thread delays the light client.
 
 **Counts of two chunks** peaked at 7,000-12,000 a second, and fell to 3,800-10,000 at 40,000 offered. The collector took 0.45 of the two cores, because each count allocated 77 KB, of which 60% were
-buffers that it never used. A scan that was preempted also slept for 4 ms while it held the only CPU permit, since the refusals had made the reader saturated. Buffers are now allocated on first use, and only scans of over 2 ms pause.
+buffers that it never used. A scan that was preempted also slept for 4 ms while it held the only CPU permit, since the refusals had made the reader saturated. Buffers are now allocated on first use, and only scans of over 2 ms pause. Their gain was not measured.
 Refusing 30,000 unmerged frames a second still takes about a quarter of the two cores, so 90% of the peak would need clients that hold back their first attempts.

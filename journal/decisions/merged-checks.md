@@ -55,3 +55,14 @@ A lower threshold would merge more, but would delay a few blocking callers on a 
 | --- | ---: | ---: | ---: |
 | Before | 2.19 | 0.29 | 323 |
 | After | 3.29 | 0.32 | 228 |
+
+Two further seeds gave 10.4 and 10.8 times Valkey's rate on those cores. **On 32 idle cores the target of ten is still missed.** Two alternating pairs of runs, after a first pair that
+exceeded my time limit for a run:
+
+| | Million checks/s | Of Valkey's | Reader, ns a check |
+| --- | --- | --- | --- |
+| Before | 2.12, 2.28 | 6.5, 5.9 | 357, 324 |
+| After | 2.28, 2.76 | 6.7, 6.9 | 274, 224 |
+
+The reader is then only 62% busy, so the limit is the client or the round trip of its 2,000 checks. I suspect the cache lines of the stack and the futures, which move between distant cores there,
+and did not profile that machine. At 1,500 checks/s nothing changed: 1.75 and 1.91 times Valkey's CPU time on the busy cores.
