@@ -155,3 +155,16 @@ operators from the stored cardinalities.
 
 The census AND did not gain. The driver binds and plans every key of either operand, as a scan does,
 where RoaringBitmap only merges two key lists. Skipping keys in the driver would speed up no query.
+
+## Real sets, timed
+
+`bin/jmh RealDataBenchmark -p archive=FILE.zip` counts over 200 small sets from
+RoaringBitmap/real-roaring-datasets. One run, in µs:
+
+| Count | census1881: RoaringBitmap | Roost | wikileaks-noquotes: RoaringBitmap | Roost |
+| --- | ---: | ---: | ---: | ---: |
+| AND of 199 adjacent pairs | 4 | 50 | 82 | 112 |
+| OR of 199 adjacent pairs | 9 | 58 | 129 | 112 |
+| OR of all | 503 | 484 | 93 | 115 |
+
+Roost is 6-12x slower on the census pairs, at under 0.3 µs a pair.

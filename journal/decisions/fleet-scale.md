@@ -270,3 +270,33 @@ and 477 MiB. The run has not been repeated since.
 Still open: half of the first 30 s's checks fail on a first start, against 9% for f3adcc0 without a total limit. Until the
 first rules serve, each global segment lies on a few readers, the machines' CPUs are saturated, and 60,000 cold checks a second
 compete for 20,000 GETs. Counts take 432 ms at the median and 2.7 s at p99.
+
+## 24 readers against their targets
+
+Each reader has 4 GiB and shares a 4-core VM with a store shard and a driver of 1,500 checks/s. Traffic passes through
+user-space tunnels, so the network is slow, and its speed differs between runs and machines. This is one run.
+
+| | Target | 24 readers |
+| --- | --- | --- |
+| Commit, seed | | fb1985b, 63 |
+| `--scale full` with | | `--segments 4800 --rate 36000 --campaigns 24 --counts-per-hour 720` |
+| Total store limit | | None |
+| Warm-up and measured period, s | | 200, 99 |
+| p50 and p99, ms | | 1.6, 10.0 |
+| p99 of the idle echo, and under load, ms | | 21.9, 9.1 |
+| p99 over the idle echo's | 1.5 | 0.46 |
+| Failed checks | 0 | 0 of 3.6 million |
+| Caches 95% full after, s | | 195 |
+| Misses, and the lowest possible | 0.5% at 200 | 0.54%, 0.43% |
+| Peer requests per check | | 0.004 |
+| Busiest reader over the mean | 1.3 | 1.05 |
+| Bytes read of a republished global segment | 1.2x | 1.05x, **1.42x** |
+| Median count, ms | 250 | **438** |
+| Worst 10 s p99 while 2 readers stall, over the one before | 1.5 at 200 | 1.66 |
+| p99 in the 10 s after 2 readers are killed, ms | 1.5x the one before | **85** |
+| Checks that fail in the first 30 s of a first start | 1% | **17%** |
+| Peak RSS, MiB | 4,096 | 4,039 |
+
+- After a kill, the echo's p99 rises as much as the checks' does.
+- After all 24 readers were restarted together under the full rate, checks failed for 45 s, and one count failed, which makes
+  that run invalid too. Versions that lived through the restart were read 10-25 times.

@@ -131,6 +131,51 @@ On one machine, the first valid `rack` run (74df8be, 21 cores) had a p99 of 23-2
 delay was the driver's own lag. Every 15 s, all 24 readers applied 40,000 rates at the same moment. Each now pauses for a random
 time between slices. In the next run (32 cores, so not the same conditions) the undisturbed windows had 1.1-4.0 ms.
 
+## The runs of 6568646 and fb1985b beside 0.2.0
+
+`local` has 8 readers of 512 MiB at 100,000 checks/s on 32 cores. The two commits ran alternately.
+
+```sh
+bin/roost bench --scale local --seed 91 --warm-up 100 --duration 60
+```
+
+| `local` | Target | 6568646 | f3adcc0 |
+| --- | --- | --- | --- |
+| p50, ms | | 0.19, 0.18, 0.18 | 0.19, 0.19, 0.20 |
+| p99, ms | Half of f3adcc0's | **1.98, 1.38, 1.58** | 1.32, 1.70, 1.91 |
+| p99 of the idle echo, ms | | 1.51, 1.22, 1.31 | |
+| Misses, % | Within 10% of f3adcc0's | **0.563, 0.559, 0.566** | 0.476, 0.474, 0.477 |
+| Cache of a reader, MiB, and the lowest possible misses for it | | 170, 0.509% | 184, 0.435% |
+| Reader CPU per check, µs | Half of f3adcc0's | **37, 35, 36** | 39, 40, 40 |
+| Median count, ms | | 47, 39, 49 | 150, 163, 160 |
+| Failed checks in the cold start | 0 | **251, 598, 408** | 1,978, 2,661, 4,929 |
+| Peak RSS, MiB | 512 | 490, 491, 494 | 477, 472, 476 |
+
+`rack` has 24 readers of 512 MiB on 32 cores. The figures are from one run of fb1985b, and those of f3adcc0's readers from
+three earlier runs on another seed and a slower host.
+
+```sh
+bin/roost bench --scale rack --seed 82 --warm-up 70 --duration 260 --scenario stall:2@120+12 --scenario pause:2@155+10 \
+  --scenario rolling-restart:2@195 --scenario kill:2@255+5 --scenario kill:zone@289+41
+```
+
+| `rack`, before the faults | Target | fb1985b | f3adcc0 |
+| --- | --- | --- | --- |
+| p99, and the idle echo's, ms | 1.5x the echo | **2.3**, 0.37 | 3.3-3.9, 2.3-2.9 |
+| Round trips per check | One for 95% | 1.000 | 1.57 |
+| Busiest reader over the mean | 1.3 | 1.24 | 10.1 |
+| Checks inside their zone | 85% | 85.9% | At most 33% |
+| Misses, and the lowest possible | | 0.57%, 0.39% | 0.44%, 0.35% |
+| Bytes read of a republished global segment | 1.2x | 1.00x | 25x |
+| Reader CPU per check, µs; the echo takes 45 | 1.5x the echo | **190** | 174-191 |
+
+| Fault at `rack`; no check failed | Target | fb1985b | f3adcc0 |
+| --- | --- | --- | --- |
+| Two readers stall: rise of the share over 10 ms, points | 0.3 | **0.48** | 4.4-6.9 |
+| Two are paused, or killed | 0.3 | 0.09, **0.31** | |
+| Two restart in turn: rise of misses, points | 0.1 | 0.096 | |
+| A zone dies: misses in the first 10 s, and after 30 s | 1.5%, 1% | 1.13%, 0.75% | |
+
 ## Exact rules in 0.6.0
 
 ### Placement

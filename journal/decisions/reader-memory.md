@@ -184,6 +184,10 @@ The [memory monitor](memory-monitor.md) now enforces the limit, and lends the ca
 - The native protocol probes one check at a time, at about 900 ns each in this workload. Overlapping the probes as RESP
   does would raise the peak, but not the share.
 
+## The cache at the end of an overload
+
+With a full cache, 0.5.0's `bench-overload` ended with 198 MiB of 512 cached (38.8%), and 3,504 MiB of 4 GiB (85.6%). The larger heap of 0.6.0 lowers the latter to at most 80%.
+
 ## Exact rules in 0.6.0
 
 `--memory-limit` is divided into budgets, which are seldom all in use. The cache gets the rest plus 32 MiB, at most. In MiB:

@@ -105,6 +105,13 @@ is not built.
 - **A lower OS priority for scan threads.** A starved thread delays safepoints and so the event
   loops. Scan threads yield every 0.2 ms instead. The effect on check latency is not measured.
 
+## Rooflines of the scans at fb9c972
+
+The cold roofline is 0.17 s: the slowest directory read (80 ms), then the slowest data read (80 ms,
+and 13 ms for 1.1 MiB at 90 MB/s). The cached roofline is 14 ms: each reader copies and evaluates
+123 MB at 18 GB/s. The rest is CPU time, much of it compilation in these fresh JVMs. With 16 shared cores for all
+processes, cold counts took 0.61-0.94 s, and 1.2-1.9 s as the first request.
+
 ## Exact rules in 0.6.0
 
 ### Cursors and streams
