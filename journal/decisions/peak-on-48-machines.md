@@ -90,3 +90,7 @@ A snapshot is in name order, so a name above all others now needs no search, and
 - **A short `--duration` also shortens the time between campaign starts**, in the warm-up too. That made the cold start harsher than the workload's.
 - **Drivers need up to 55 s to start** on a busy machine, and 11 of 144 missed their start time.
 - **Sharing a machine** between a reader, a driver and a shard worked at 1,500 checks/s. At 21,000 it leaves the reader a third of its cores.
+
+## Run 2
+
+The questions: does the larger heap end the collapse, which rate do readers carry on machines of their own, and what do the faults cost?
