@@ -69,6 +69,90 @@ Three readers were being profiled during the first campaign start, which probabl
 | Too few cores, in the p50 | The event loops waited for a core twice as long as they ran. Background filling cost twice as much as checks, and the tunnels more than the whole reader. |
 | The test store's clock | Each publish read the clocks of all 54 shards, which was 58% of the publisher's CPU time. Publishes took 1.9 s at the median and 17 s at p99. |
 
+## Run 2: 1a967e19
+
+The questions were: does the larger heap end the collapse, which rate do readers carry on machines of their own, and what do the faults cost?
+48 machines of 4 cores ran a reader and an echo server, and 48 more a driver and a store shard. Seven held metadata, published and monitored. It took 171 core-hours.
+The options were `--seed 2002 --warm-up 120 --duration 400`, at the full rates. No answer was wrong or stale, and peak RSS was 1,289 MiB. By the benchmark's rules the run is invalid, because 14 counts failed; the two logged ones did so in the restart of all.
+
+**The fleet carries 1 million checks/s and the burst of 2 million, but not the loss of a zone or a restart of all.** The code and the layout both changed since run 1, so their gains are not separated.
+
+| Phase | Half, 90%, last of the machines, s | Run 1 | Limit | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Load | 111, 130, 207 | 131, 133, 146 | 19 s | A slower machine: its host took 2.5 of its 4 cores during the traffic. |
+| Start, until the port opens | 7.0, 9.0, 9.9 | 6.4, 7.2, 9.3 | 1 s | Slower machines: the last had 1.5 cores of steal time. |
+| Start, until ready | 14.4, 17.5, 19.6 | 16.6, 16.9, 20.3 | 2 s | The same. One sampled reader had the snapshot 3 s after its port opened, and then waited to join. |
+| Disk fill, until a disk holds one share | 262, 352, 532 | | 80 s | The cold start's traffic competed for the cores. The last was the slow machine again. |
+| Restart of one reader: exit, port, ready | 25, 33, 63 (one reader) | | 2 s | Waiting for the two handovers took 55 s. At that pace 48 readers need 54 minutes. |
+| Restart of all: exit | 13, 20, 22 | | 0 | They drained into each other. |
+| The same: port | 20, 27, 29 | | 1 s | Their late exits |
+| The same: ready | 57, 71, 76 | | 2 s | Overload: the last were ready only after the traffic had ended, at 70 s. |
+
+| Phase | Seconds | p50, p99, ms | p99 of the worst 10 s | Limit: the echo's p50, p99 at that time | Worst 10 s over the echo | p99 of the median, 90th-percentile and worst driver | Failed | Waited for the disk, the store |
+| --- | --- | --- | ---: | --- | ---: | --- | ---: | --- |
+| Echo alone, 500,000 calls/s, during the disk fill | | | | 8.1, 196; later 3.7, 56 | | | 0 | |
+| Cold start and warm-up | 0-120 | 1,230, failed | failed | 5.5, 128 | | failed | 18%, the last at 110-120 s | 6.2%, 0.57% |
+| Steady, just after that | 120-140 | 8.0, 221 | 283 | 4.7, 129 | 2.2 | 156, 224, 1,100 | 0 | 1.8%, 0.09% |
+| Campaign starts | 140-150 | 8.3, 197 | 197 | 5.5, 86 | 2.3 | 150, 223, 647 | 0 | 2.5%, 0.06% |
+| Publish peak, 239 versions/s | 160-220 | 6.6, 127 | 161 | 4.5, 73 | 2.2 | 72, 143, 460 | 0 | 0.30%, 0.04% |
+| Burst | 240-270 | 13.6, 184 | 259 | 7.8, 85 | 3.0 | 111, 200, 729 | 0 | 0.29%, 0.02% |
+| Steady | 270-300 | 6.1, 121 | 172 | 4.4, 87 | 2.0 | 64, 117, 626 | 0 | 0.24%, 0.02% |
+| Rolling restart, which reached one reader | 300-385 | 7.8, 129 | 173 | 5.4, 83 | 2.1 | 108, 145, 228 | 1, sent in the second before the pause | 0.60%, 0.01% |
+| A zone is paused | 385-420 | 3,330, failed | failed | 4.1, 78 | | failed | 25% | 5.2%, 0.63% |
+| It returns | 420-450 | 3,740, failed | failed | 4.1, 61 | | failed | 23%, and 5% in the last 10 s | 8.6%, 1.1% |
+| SIGTERM to all, each started when it has exited | 450-520 | failed | failed | 3.8, 53 | | failed | 75%, and 64% 31-41 s after the last port | 2.7%, 0.16% |
+
+In seconds 120-300, most phases' worst driver was on a machine with 1.7-2.6 cores of steal time. Readers answered 99.7% of the steady requests within 5 ms and 99.88% within 20 ms,
+so that tail arises outside their request handling. Publishes took 1.25 s at the median and 2.75 s at p99, and counts 1.6 s at the median.
+The restart of all began before the fleet had recovered from the zone's return, so it is not a clean measurement.
+
+| Mean cores of a reader's 4 | Event loops | Collector | Compiler | Cache, fill and fetch threads | Rest of the reader | Kernel's part of those | Tunnels | Steal | Idle | Event loops waiting for a core | Disk busy | MB/s sent, received |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| Start | 0.10 | 0.09 | 0.96 | 0.32 | 0.23 | 0.23 | 0.18 | 0.31 | 1.63 | 0.07 | 1% | 2, 9 |
+| Cold start, first 60 s | 0.55 | 0.51 | 0.54 | 0.70 | 0.10 | 0.33 | 0.84 | 0.44 | 0.38 | 1.20 | 11% | 7, 24 |
+| Campaign starts | 0.37 | 0.18 | 0.06 | 0.71 | 0.05 | 0.40 | 1.30 | 0.46 | 0.94 | 0.78 | 18% | 13, 35 |
+| Publish peak | 0.37 | 0.16 | 0.04 | 0.61 | 0.05 | 0.37 | 1.32 | 0.37 | 1.14 | 0.63 | 13% | 9, 29 |
+| Burst | 0.46 | 0.15 | 0.02 | 0.57 | 0.05 | 0.36 | 1.40 | 0.45 | 0.96 | 0.83 | 13% | 10, 27 |
+| Steady | 0.37 | 0.15 | 0.02 | 0.57 | 0.04 | 0.35 | 1.30 | 0.43 | 1.18 | 0.56 | 13% | 9, 23 |
+| Rolling restart | 0.37 | 0.19 | 0.03 | 0.61 | 0.05 | 0.35 | 1.24 | 0.51 | 1.08 | 0.63 | 14% | 9, 21 |
+| Zone paused, 1-15 s (16 survivors) | 0.41 | 0.38 | 0.06 | 0.82 | 0.07 | 0.40 | 1.26 | 0.55 | 0.55 | 1.15 | 22% | 14, 31 |
+| The same, 19-34 s | 0.53 | 0.91 | 0.09 | 0.74 | 0.11 | 0.32 | 0.83 | 0.53 | 0.34 | 1.23 | 13% | 4, 36 |
+| Restart of all, 30-68 s | 0.58 | 0.59 | 0.56 | 0.64 | 0.10 | 0.26 | 0.77 | 0.32 | 0.46 | 1.12 | 7% | 4, 12 |
+
+A driver's machine used 0.77 cores for the driver, 0.12 for the shard and 1.11 for the tunnels, and lost 0.67 to its host. A check costs a reader 55 µs of CPU time in the steady phase:
+18 in the event loops, and 27 in the cache, fill and fetch threads, which were still filling the disks.
+
+### The loss of a zone
+
+| A survivor, per second | Before | 1-5 s | 9-13 s | 17-21 s | 21-25 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Check requests answered | 11,100 | 16,400 | 15,800 | 11,600 | 4,300 |
+| Disk reads for checks | 88 | 1,250 | 2,810 | 2,520 | 670 |
+| Store reads for checks | 2 | 95 | 81 | 199 | 382 |
+| Pages evicted | 79 | 419 | 600 | 525 | 685 |
+| Requests to peers | 33 | 197 | 882 | 2,150 | 1,960 |
+| Refusals | 0 | 59 | 762 | 4,330 | 11,000 |
+| Collector's cores | 0.13 | 0.21 | 0.43 | 0.69 | 0.87 |
+
+The last column has only the 11 readers whose `/metrics` still answered. The paused readers stayed members for 21 s.
+The survivors take the load at once, but their misses keep rising. Refused checks are retried on other readers, which forward them or miss too, until the one collector thread is saturated:
+386 and 406 of the heap's 510 MiB remained after two sampled cycles. I guessed that the unfinished standby copies were the cause, and repeated the pause 5 minutes later with nearly full disks (466 of 480 GiB), during a publish peak.
+It collapsed in the same way, with 41% failed in the 45 s and the 25 s after them. The disks still had a backlog of 23,000 objects each, so that guess is weakened but not excluded.
+In that collapse, 25% of the allocation was the admission and routing of missed checks, 18% the fill plan's sweep and 12% the resolving of versions.
+
+## What stands between Roost and twice the limit
+
+| Gap | Measurement | Next step, untried |
+| --- | --- | --- |
+| A lost zone and a cold start end in a collapse that sustains itself | Above. In the cold start the compiler also takes 0.54 cores, and failures last 2 minutes. | Refuse a miss before it is routed, do not retry a refusal on a reader that lacks the data, and pause the fill plan and prefetch under overload. A second collector thread would only move the threshold. |
+| The worst 10 s are 2.0-3.0 times the echo's p99 (target 1.5) | In seconds 120-385 singles had a p99 of 121 ms, batches 173 and the echo 84. 4% of the calls were hedged. | Measure on machines without steal time first: the echo's own p99 is 8 times the 10 ms that users need. |
+| A reader's event loops wait for a core longer than they run | 0.56 against 0.37 cores, beside 1.3 of tunnels and 0.57 of background threads | Give the background threads a lower priority. |
+| A reader is ready after 14 s (limit 2), and restarts in 63 s | 4-5 s of warm-up, 3 s for the snapshot and 4 s to join run in turn. Handovers take 25-30 s each. | Load the snapshot during the warm-up, and restart a zone's readers several at a time. |
+| The disks fill in 262 s (limit 80) | The store served 11,000-19,000 of its 20,000 GET/s. | Fewer, larger reads |
+| 70% of the requests cross zones | A tenant's range has one serving replica. | It costs money, but no time here: the zones had no delay. |
+
+Not measured: a run without disks, with writers, with unshrunk caches, or of 0.5.0.
+
 ## Loading the snapshot
 
 A reader refuses checks from its port's opening until it has the catalog. `SegmentTable` copied a whole block for each entry, and searched it first.
@@ -90,7 +174,3 @@ A snapshot is in name order, so a name above all others now needs no search, and
 - **A short `--duration` also shortens the time between campaign starts**, in the warm-up too. That made the cold start harsher than the workload's.
 - **Drivers need up to 55 s to start** on a busy machine, and 11 of 144 missed their start time.
 - **Sharing a machine** between a reader, a driver and a shard worked at 1,500 checks/s. At 21,000 it leaves the reader a third of its cores.
-
-## Run 2
-
-The questions: does the larger heap end the collapse, which rate do readers carry on machines of their own, and what do the faults cost?
