@@ -167,10 +167,13 @@ public final class BatchProber {
     float pageRate = cached.history.hitRate / Math.max(table.getEntryCount(), 1);
     int interval = Math.clamp((long) pageRate / MIN_PAGE_SAMPLES_PER_SECOND, 1, end - start);
     int offset = interval == 1 ? 0 : ThreadLocalRandom.current().nextInt(interval);
-    for (int i = start + offset; i < end; i += interval) {
+    for (int first = start; first < end; first += interval) {
+      // The last group may be shorter. Its own length as the weight keeps the sum exact.
+      int weight = Math.min(interval, end - first);
+      int i = first + (offset < weight ? offset : offset % weight);
       CachedPage page = table.findPage(ids[i] >>> 16);
       if (page != null && (page.isCached() || page.cardinality == 0)) {
-        controller.probes.recordProbes(page, ids[i], interval);
+        controller.probes.recordProbes(page, ids[i], weight);
       }
     }
     return interval;

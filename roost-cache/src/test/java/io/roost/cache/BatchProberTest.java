@@ -46,7 +46,7 @@ class BatchProberTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void countsAboutEveryProbeOfABusyVersion(boolean isAscending) {
+  void countsEveryProbeOfABusyVersion(boolean isAscending) {
     int[] members = IntStream.range(0, 200_000).map(i -> 50 * i).toArray();
     SegmentVersion version = fixture.addObject("s", 1, members);
     IntStream.range(0, 200).forEach(i -> fixture.checkId(version, members[1000 * i]));
@@ -63,7 +63,8 @@ class BatchProberTest {
       fixture.runTasks();
       reportedCount += loads.resultNow().stream().mapToLong(SegmentLoad::probeCount).sum();
     }
-    assertThat(reportedCount).isBetween(196_000L, 204_000L);
+    // The first two reports count a batch as one probe.
+    assertThat(reportedCount).isEqualTo(200 + 2 + 198 * 1000);
   }
 
   @Test
