@@ -135,7 +135,7 @@ A driver's machine used 0.77 cores for the driver, 0.12 for the shard and 1.11 f
 | Collector's cores | 0.13 | 0.21 | 0.43 | 0.69 | 0.87 |
 
 The last column has only the 11 readers whose `/metrics` still answered. The paused readers stayed members for 21 s.
-The survivors take the load at once, but their misses keep rising. Refused checks are retried on other readers, which forward them or miss too, until the one collector thread is saturated:
+The survivors take the load at once, but their misses keep rising. Refused checks are retried on other readers, which forward them or miss too, until the collector is saturated:
 386 and 406 of the heap's 510 MiB remained after two sampled cycles. I guessed that the unfinished standby copies were the cause, and repeated the pause 5 minutes later with nearly full disks (466 of 480 GiB), during a publish peak.
 It collapsed in the same way, with 41% failed in the 45 s and the 25 s after them. The disks still had a backlog of 23,000 objects each, so that guess is weakened but not excluded.
 In that collapse, 25% of the allocation was the admission and routing of missed checks, 18% the fill plan's sweep and 12% the resolving of versions.
@@ -144,7 +144,7 @@ In that collapse, 25% of the allocation was the admission and routing of missed 
 
 | Gap | Measurement | Next step, untried |
 | --- | --- | --- |
-| A lost zone and a cold start end in a collapse that sustains itself | Above. In the cold start the compiler also takes 0.54 cores, and failures last 2 minutes. | Refuse a miss before it is routed, do not retry a refusal on a reader that lacks the data, and pause the fill plan and prefetch under overload. A second collector thread would only move the threshold. |
+| A lost zone and a cold start end in a collapse that sustains itself | Above. In the cold start the compiler also takes 0.54 cores, and failures last 2 minutes. | Refuse a miss before it is routed, do not retry a refusal on a reader that lacks the data, and pause the fill plan and prefetch under overload. More collector threads than its two would only move the threshold. |
 | The worst 10 s are 2.0-3.0 times the echo's p99 (target 1.5) | In seconds 120-385 singles had a p99 of 121 ms, batches 173 and the echo 84. 4% of the calls were hedged. | Measure on machines without steal time first: the echo's own p99 is 8 times the 10 ms that users need. |
 | A reader's event loops wait for a core longer than they run | 0.56 against 0.37 cores, beside 1.3 of tunnels and 0.57 of background threads | Give the background threads a lower priority. |
 | A reader is ready after 14 s (limit 2), and restarts in 63 s | 4-5 s of warm-up, 3 s for the snapshot and 4 s to join run in turn. Handovers take 25-30 s each. | Load the snapshot during the warm-up, and restart a zone's readers several at a time. |
