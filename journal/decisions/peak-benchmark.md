@@ -35,7 +35,7 @@ I did not find out whether the disk or the in-memory store's lock limits it. `--
 ## Release 0cd6bf2
 
 The product, its client and its publisher were those of 0cd6bf2, and the benchmark that of e26dfa09.
-[Benchmarks](../../docs/benchmarks.md#peak-target) has the three runs at the full rate, with `--warm-up 90 --duration 180 --echo-duration 6` and seeds 911-913. The host was contended in the first.
+Three runs at the full rate failed 59%, 37% and 14% of the checks after the warm-up, on 14.9-17.1 cores of readers. They had `--warm-up 90 --duration 180 --echo-duration 6` and seeds 911-913. The host was contended in the first.
 A fourth had `--seed 914 --rate 40000 --warm-up 90 --duration 150 --scenario rolling-restart:2@125 --scenario kill:zone@200+40`.
 No check failed after its warm-up, and 3.3% did in it.
 
@@ -105,6 +105,26 @@ In the latter, p50 was 0.78 ms and p99 72 ms, and 24% of the checks took over 10
 
 Forwarding, the first bottleneck of 0cd6bf2, is gone: 0.03 requests a call instead of 2.8 at 40,000 checks/s. But the readers' CPU time per check rose from 246 to 369 µs, restarts included.
 Start with that rate: it shows the collector's cost and the failing restart while the driver still keeps up.
+
+## Commit 973fdd3f
+
+It has the fixes of the heap, the disk tier, the client and [placement](tenants-by-range.md), which these runs measure only together. [Benchmarks](../../docs/benchmarks.md#peak-target) has the command and the phases.
+Three runs alternated with a37d18da on one idle 32-core VM, on data that a37d18da had loaded. That commit got a warm-up of 60 s and 20 s more, never left its cold start, and was killed after 180 s without a report.
+
+| | Seed 8841 | 8842 | 8843 |
+| --- | ---: | ---: | ---: |
+| Failed checks in the cold start, thousands; all in its first 20 s | 500 | 471 | 595 |
+| Start of the first 10 s with a p99 under 10 ms | 60 | 60 | 50 |
+| Cores of the readers, and of the drivers | 16.0, 6.5 | 17.2, 6.2 | 17.0, 6.3 |
+| Readers' CPU time per check, µs | 78 | 83 | 82 |
+| Steady: misses, and store reads, per check | 0.12%, 0.001% | 0.13%, 0.001% | 0.14%, 0.001% |
+| Rolling restart | 0.93%, 0.001% | 0.47%, 0.001% | 0.94%, 0.003% |
+| Its p99 over all 83 s, ms | 10.6 | 7.0 | 13.3 |
+| A zone is killed | 5.7%, 0.05% | 9.2%, 0.04% | 5.8%, 0.06% |
+
+- The steady p99 is 1.0-1.2 times that of the echo under load.
+- A restart takes about 36 s a reader, with the 12 s of its two moves in steps. It does not raise the store's reads, but misses of memory rise by 0.3-0.8 points. Three, one and three of its 10 s windows exceeded 10 ms. I did not profile them.
+- After the zone's loss the standbys answer from their disks, and two windows have a p99 of 230-1,800 ms. The five failures were a full `checks` budget. The runs ended before the zone had returned.
 
 ## Writers starve the fleet after their start
 
