@@ -53,3 +53,23 @@ A first start at the full rate saturates the cores for 20-30 s. Of a reader's 2.
 and the disk fill and store reads 0.9. C2 works without a break for the first minute, 60 s in all, and two thirds of that is for the cache and the
 evaluator, whose `MemorySegment` accesses inline deeply: it compiled `EliasFano.encodePage` 15 times, for 3 s. JDK 25 caches no machine code.
 With the whole `peak-local` on the 19 cores that a busy machine gave it, c573d3ed still failed 99% of the checks for 100 s.
+
+## The whole `peak-local`, 9084b381
+
+One run on the same VM, now idle: `--scale peak-local --seed 3031 --warm-up 100 --duration 200 --echo-duration 3 --scenario kill:zone@262+60`.
+Of 61 million verified checks none was wrong or stale. 535,000 failed in the first 30 s, and none later. [The plot](../../docs/peak-local.svg) shows each second.
+
+| Phase | p50 of its 10 s periods, ms | p99 of the worst 10 s, ms | Why |
+| --- | ---: | ---: | --- |
+| The limit: the echo under load | 0.32 | 4.5 (whole run) | |
+| Steady | 0.4-1.8 | 21 | Its first 10 s, in which the disks still took 200 MB/s |
+| Campaign starts | 0.9 | 12.7 | 16,000 misses in their first second, which the disks answered |
+| Publish peak | 0.7-0.9 | 12.0 | The readers took 20 cores and the driver 6, of 32 |
+| Burst | 0.6-1.0 | 10.5 | The same |
+| A zone is killed | 0.7-1.1 | 573, and under 10 from 24 s | See below |
+
+Two leads remain:
+
+- **The kill itself cost little:** p99 was 17.5 ms in its second, and under 10 in the next four. The 500-750 ms came 5 s later, which is when the planner removes that many readers.
+  Store reads for checks then rose to 120-330 a second. So the new placement, or the fill that it starts, seems worse than the standbys alone.
+- **A reader took 1.9-2.2 cores, where one of three took 1.1** at the same rate. I did not profile that. The disks of 3 GiB were full and still took 60 MB/s.
