@@ -13,20 +13,16 @@ read -ra limit_options <<<"${limit_text##*$'\n'}"
 # Without the interval, its control thread wakes up to 1,000 times a second.
 collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:ShenandoahControlIntervalMin=10
   # By default a quiet reader starts a cycle with a tenth of the heap free, which a fill allocates before
-  # the cycle ends. See journal/decisions/reader-heap-at-peak.md.
-  -XX:ShenandoahMinFreeThreshold=30
+  # the cycle ends. A cycle must leave much more free than this, or the next one follows at once.
+  # See journal/decisions/reader-heap-at-peak.md, also for why the heap has no huge pages.
+  -XX:ShenandoahMinFreeThreshold=20 -XX:ShenandoahGarbageThreshold=10
   # By default the pacer stalls the event loops for 10 ms at a time even in cycles that end in time.
   -XX:ShenandoahPacingCycleSlack=50 -XX:ShenandoahPacingIdleSlack=10
-  # With huge pages, uncommitting would need regions of 2 MiB.
+  # The memory plan counts the whole heap anyway.
   -XX:-ShenandoahUncommit)
 if ! "$JAVA_HOME/bin/java" "${collector_options[@]}" -Xms16m -Xmx16m -version &>/dev/null; then
   # Some JDK builds omit it. journal/decisions/reader-memory.md compares the other collectors.
   collector_options=(-XX:+UseG1GC -XX:MaxGCPauseMillis=10)
-fi
-
-if [[ $OSTYPE == linux* ]]; then
-  # Marking and probes miss the TLB on most objects. The memory plan counts the whole heap anyway.
-  collector_options+=(-XX:+UseTransparentHugePages)
 fi
 
 # shellcheck disable=SC2034
