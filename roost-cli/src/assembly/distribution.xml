@@ -24,7 +24,12 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>deploy/helm/**</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/src/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/../roost-cli/target/native</directory>
