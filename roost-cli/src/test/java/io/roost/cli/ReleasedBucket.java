@@ -2,10 +2,6 @@ package io.roost.cli;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StorageEnvironment;
-import io.roost.storage.backup.Backup;
-import io.roost.storage.backup.DirectoryStore;
-import io.roost.storage.backup.Restore;
-import io.roost.storage.backup.TransferProgress;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
@@ -34,7 +30,7 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Writes and loads the archives of buckets that released code wrote. To add a release, run this
- * file on that release's jars:
+ * file on that release's jars. It must therefore use only the API of the last release:
  *
  * <pre>java -cp 'RELEASE/lib/*' ReleasedBucket.java RESOURCE_DIRECTORY/COMMIT</pre>
  */
@@ -140,17 +136,5 @@ final class ReleasedBucket {
       }
       publisher.updatePolicy("opted-out", _ -> POLICY);
     }
-  }
-
-  /** Returns a new store that was restored from a backup of {@code store} in {@code directory}. */
-  static ObjectStore restoreBackup(ObjectStore store, Path directory) {
-    var location = new DirectoryStore(directory);
-    var restored = new InMemoryObjectStore();
-    var progress = new TransferProgress();
-    Backup.createBackup(
-        store, location, StorageEnvironment.SYSTEM, new Backup.Options(1, false), progress);
-    Restore.restoreBackup(
-        restored, location, StorageEnvironment.SYSTEM, Restore.Options.DEFAULT, progress);
-    return restored;
   }
 }

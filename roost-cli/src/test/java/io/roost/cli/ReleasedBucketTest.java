@@ -14,6 +14,10 @@ import io.roost.reader.ReaderServer;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.backup.Backup;
+import io.roost.storage.backup.DirectoryStore;
+import io.roost.storage.backup.Restore;
+import io.roost.storage.backup.TransferProgress;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.HistoryLinks;
@@ -22,6 +26,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,7 +49,9 @@ import org.junit.jupiter.params.provider.ValueSource;
       "b4ced8b-s3.zip",
       "b4ced8b-minio.zip",
       "b050df6-s3.zip",
-      "b050df6-minio.zip"
+      "b050df6-minio.zip",
+      "0cd6bf2-s3.zip",
+      "0cd6bf2-minio.zip"
     })
 @Timeout(60)
 class ReleasedBucketTest {
@@ -108,7 +115,7 @@ class ReleasedBucketTest {
 
   @Test
   void aRestoredBackupHasTheSameSegmentsHistoryAndPolicy(@TempDir Path directory) {
-    ObjectStore restored = ReleasedBucket.restoreBackup(store, directory);
+    ObjectStore restored = restoreBackup(store, directory);
     var report = new StoreInspector(restored, StorageEnvironment.SYSTEM).verifySegments(List.of());
 
     assertThat(report.errors()).isEmpty();
@@ -119,6 +126,18 @@ class ReleasedBucketTest {
           .isEqualTo(publisher.readPointer(segment));
       assertThat(readRecords(restored, segment)).isEqualTo(readRecords(store, segment));
     }
+  }
+
+  /** Returns a new store that was restored from a backup of {@code store} in {@code directory}. */
+  static ObjectStore restoreBackup(ObjectStore store, Path directory) {
+    var location = new DirectoryStore(directory);
+    var restored = new InMemoryObjectStore();
+    var progress = new TransferProgress();
+    Backup.createBackup(
+        store, location, StorageEnvironment.SYSTEM, new Backup.Options(1, false), progress);
+    Restore.restoreBackup(
+        restored, location, StorageEnvironment.SYSTEM, Restore.Options.DEFAULT, progress);
+    return restored;
   }
 
   private static List<VersionRecord> readRecords(ObjectStore target, String segment) {

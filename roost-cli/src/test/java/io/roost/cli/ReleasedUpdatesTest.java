@@ -19,18 +19,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Applies the update rules to a history that a release wrote with {@link ReleasedBucket}. */
 class ReleasedUpdatesTest {
   @ParameterizedTest
-  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
+  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip", "0cd6bf2-updates.zip"})
   void additionsAndRollbacksRemainInForce(String archiveName) throws IOException {
     ObjectStore store = ReleasedBucket.loadArchive(archiveName);
     checkUpdateRules(store, 42);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip"})
+  @ValueSource(strings = {"b4ced8b-updates.zip", "b050df6-updates.zip", "0cd6bf2-updates.zip"})
   void theyRemainInForceThroughABackup(String archiveName, @TempDir Path directory)
       throws IOException {
     ObjectStore restored =
-        ReleasedBucket.restoreBackup(ReleasedBucket.loadArchive(archiveName), directory);
+        ReleasedBucketTest.restoreBackup(ReleasedBucket.loadArchive(archiveName), directory);
     checkUpdateRules(restored, new RestoreGuard(restored, StoreRetrier.NONE).readVersionFloor());
   }
 
