@@ -109,10 +109,14 @@ public final class ObjectVerifier {
    * and false if it was collected.
    */
   public boolean isDamaged(SegmentVersion version) {
-    ObjectVerifier verifier =
-        new ObjectVerifier(store, environment.withExtendedCorruptionCheck(), rangePermits);
+    return new ObjectVerifier(store, environment.withExtendedCorruptionCheck(), rangePermits)
+        .isUnreadable(version);
+  }
+
+  /** As {@link #isDamaged}, by the corruption check of this verifier's environment. */
+  public boolean isUnreadable(SegmentVersion version) {
     try {
-      verifier.verifyObject(version);
+      verifyObject(version);
       return false;
     } catch (RoostException failure) {
       return switch (failure.getCode()) {

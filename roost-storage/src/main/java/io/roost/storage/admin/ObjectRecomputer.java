@@ -88,7 +88,8 @@ final class ObjectRecomputer {
   boolean recomputeLatestObject(CatalogEntry announced) {
     VersionRecord latest = versions.isEmpty() ? null : findRecord(versions.getLast()).orElse(null);
     SegmentVersion data = latest == null ? null : latest.data();
-    if (latest == null || data == null || !isUnreadable(data)) {
+    var verifier = new ObjectVerifier(store, environment);
+    if (latest == null || data == null || !verifier.isUnreadable(data)) {
       return false;
     }
     // A missing object can be the only evidence that its version was replaced and collected.
@@ -103,26 +104,13 @@ final class ObjectRecomputer {
     }
     var key = new ObjectKey(segment, data.version(), data.epoch(), data.nonce());
     var _ = ObjectUploader.uploadObject(store, environment.createRetrier(), key, ids);
-    if (isUnreadable(data)) {
+    if (verifier.isUnreadable(data)) {
       throw new RoostException(
           ErrorCode.STORE_UNAVAILABLE,
           key.format()
               + " was written again, but its reads still fail, so they are damaged in transit");
     }
     return true;
-  }
-
-  private boolean isUnreadable(SegmentVersion data) {
-    try {
-      new ObjectVerifier(store, environment).verifyObject(data);
-      return false;
-    } catch (RoostException failure) {
-      return switch (failure.getCode()) {
-        case CORRUPT_DATA -> true;
-        case VERSION_EXPIRED -> false;
-        default -> throw failure;
-      };
-    }
   }
 
   /** Follows the parents of {@code latest} to one whose ids are available. */

@@ -102,13 +102,6 @@ public final class HistoryLinks {
     return ancestor < version;
   }
 
-  /** Returns false only if no version is an addition. */
-  public boolean mayHaveAdditions(Pointer pointer) {
-    return findInRange(
-            pointer, 0, pointer.getVersion(), this::readOrAssumeLost, VersionKind.ADDITION)
-        .isPresent();
-  }
-
   /** Returns false only if no version has {@link CombinedLoads}. */
   boolean mayHaveCombinedLoads(Pointer pointer) {
     return findInRange(
