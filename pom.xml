@@ -32,6 +32,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Test JVMs per module: one for every five cores, and at least one. Up to three modules build at once. -->
     <forkCount>0.2C</forkCount>
+    <classes.directory>classes</classes.directory>
     <jmh.version>1.37</jmh.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
   </properties>
@@ -141,6 +142,7 @@
   </dependencies>
 
   <build>
+    <outputDirectory>${project.build.directory}/${classes.directory}</outputDirectory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -229,6 +231,8 @@
       </activation>
       <properties>
         <maven.test.skip>true</maven.test.skip>
+        <!-- Otherwise the next build would find the classes up to date, and skip their static checks. -->
+        <classes.directory>unchecked-classes</classes.directory>
       </properties>
     </profile>
     <profile>
