@@ -18,6 +18,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Recovering from catalog damage](decisions/catalog-damage.md)
 - [250 versions a second in a catalog of 1 million segments](decisions/catalog-tail.md)
 - [Ceph could not publish](decisions/ceph-conditions.md)
+- [The order of CI](decisions/ci-schedule.md)
 - [Change sets](decisions/change-sets.md)
 - [Check latency](decisions/check-latency.md)
 - [Faults of the check path](decisions/check-path-faults.md)

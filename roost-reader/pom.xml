@@ -11,6 +11,11 @@
   <artifactId>roost-reader</artifactId>
   <description>Membership, peers, and the native, HTTP and RESP front ends</description>
 
+  <properties>
+    <!-- AddressReuseTest and BlockedPipelineTest wait for a minute each, so they must start first. -->
+    <surefire.runOrder>alphabetical</surefire.runOrder>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roost</groupId>

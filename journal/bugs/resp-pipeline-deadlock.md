@@ -19,7 +19,7 @@ at once, and any failure discards the backlog and closes
 (`ConnectionLimitsTest.sendsNoReplyAfterAFatalErrorThatWaitsInTheReplyBacklog`).
 
 **Tests.** `answersAPipelineWhoseRepliesExceedTheSocketBuffers` and
-`pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand` in `SlowClientTest`.
+`pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand` in `BlockedPipelineTest`.
 
 **Cost.** The end of a pipeline beyond the backlog is refused after 60 s. A client whose window stays closed for 60 s is
 refused or disconnected, even if it reads a little. A slow consumer's answers are computed further ahead of its reads.

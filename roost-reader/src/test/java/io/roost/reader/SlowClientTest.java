@@ -84,30 +84,6 @@ class SlowClientTest {
   }
 
   @Test
-  void pipelineThatIsSentBeforeAnyReplyIsReadGetsOneReplyForEachCommand() throws Exception {
-    String padding = "x".repeat(10_000);
-    int commandCount = 9000;
-    try (var socket = new TextSocket(fleet.startReader().getAddress())) {
-      for (int index = 0; index < commandCount; index++) {
-        socket.sendText(TextSocket.encodeCommand("ECHO", index + padding));
-      }
-
-      int refusalCount = 0;
-      for (int index = 0; index < commandCount; index++) {
-        String header = socket.readLine();
-        if (header.startsWith("$")) {
-          assertThat(socket.readLine()).isEqualTo(index + padding);
-        } else {
-          assertThat(header).matches("-TRYAGAIN overloaded retry_after_ms=.*shorter pipelines");
-          refusalCount++;
-        }
-      }
-      assertThat(refusalCount).isStrictlyBetween(0, commandCount);
-      assertThat(socket.executeCommand("PING")).isEqualTo("+PONG");
-    }
-  }
-
-  @Test
   void errorOfAnOversizedCommandFollowsTheEarlierReplies() throws Exception {
     fleet.storeHook =
         key -> LockSupport.parkNanos(key.startsWith("pointers/") ? TimeUnit.SECONDS.toNanos(1) : 0);
