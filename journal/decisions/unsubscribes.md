@@ -121,7 +121,7 @@ publish time (0.5 to 15 s), the holder goes ahead. A process that has lost twice
 The lock only prevents starvation and wasted uploads; the pointer's
 CAS still decides. A writer starts its next version from memory while the last is announced.
 
-Writers forward updates of up to 1 MiB. The key `catalog/leaders/<segment>` holds the address at which a client reached the leader, and with TLS the only certificate to trust.
+Writers forward updates of up to 1 MiB. The key `catalog/leaders/<store id>/<segment>` holds the address at which a client reached the leader, and with TLS the only certificate to trust.
 
 ### A stream with removals, before the hot-list pipeline
 

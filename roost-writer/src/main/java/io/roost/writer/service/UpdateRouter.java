@@ -3,6 +3,7 @@ package io.roost.writer.service;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.publish.OutcomeUnknownException;
 import io.roost.storage.publish.Publisher;
@@ -45,19 +46,22 @@ final class UpdateRouter implements AutoCloseable {
   final String writerId = UUID.randomUUID().toString();
 
   private final ObjectStore store;
+  private final StoreIdentity storeIdentity;
   private final Publisher publisher;
   private final WriterMetrics metrics;
   private final Map<String, SegmentRoute> routes = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
-  UpdateRouter(ObjectStore store, Publisher publisher, WriterMetrics metrics) {
+  UpdateRouter(ObjectStore store, StoreIdentity storeIdentity, Publisher publisher, WriterMetrics metrics) {
     this.store = store;
+    this.storeIdentity = storeIdentity;
     this.publisher = publisher;
     this.metrics = metrics;
   }
 
-  static String getLeaderKey(String segment) {
-    return "catalog/leaders/" + segment;
+  /** With {@code storeId}, the writers of a copy never read the hints of its original. */
+  static String getLeaderKey(String storeId, String segment) {
+    return "catalog/leaders/" + storeId + "/" + segment;
   }
 
   /** Serves {@code request} on its segment's leader, or with {@code localHandler}. */
@@ -146,7 +150,7 @@ final class UpdateRouter implements AutoCloseable {
     private @Nullable String hintEtag;
     private long hintChangeNanos = System.nanoTime();
 
-    /** Whether the last read saw a write. A copied hint names a writer of another store. */
+    /** Whether the last read saw a write. A disk snapshot has the original's store id and hints. */
     private boolean hasHintChanged;
 
     SegmentRoute(String segment, WriterEndpoint self) {
@@ -156,8 +160,9 @@ final class UpdateRouter implements AutoCloseable {
 
     void followLeader() {
       try {
-        while (!isClosed && isInUse()) {
-          refreshLeader();
+        String storeId;
+        while (!isClosed && isInUse() && (storeId = storeIdentity.selectId(null)) != null) {
+          refreshLeader(getLeaderKey(storeId, segment));
           Thread.sleep(REFRESH_INTERVAL);
         }
       } catch (InterruptedException _) {
@@ -174,11 +179,11 @@ final class UpdateRouter implements AutoCloseable {
           || System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos();
     }
 
-    private void refreshLeader() throws InterruptedException {
+    private void refreshLeader(String key) throws InterruptedException {
       PeerWriter current = leader;
       WriterEndpoint named = current == null ? self : current.endpoint;
       try {
-        named = readLeader();
+        named = readLeader(key);
       } catch (StoreException failure) {
         LOGGER.debug("Cannot read the leader of {}: {}", segment, failure.getMessage());
         hintChangeNanos = System.nanoTime();
@@ -205,15 +210,15 @@ final class UpdateRouter implements AutoCloseable {
         }
       }
       try {
-        store.put(getLeaderKey(segment), self.encode(), WriteCondition.NONE);
+        store.put(key, self.encode(), WriteCondition.NONE);
       } catch (StoreException failure) {
         LOGGER.debug("Cannot write the leader of {}: {}", segment, failure.getMessage());
       }
     }
 
     /** Returns {@code self} if the hint is missing or malformed. */
-    private WriterEndpoint readLeader() {
-      Optional<StoredObject> hint = store.get(getLeaderKey(segment));
+    private WriterEndpoint readLeader(String key) {
+      Optional<StoredObject> hint = store.get(key);
       String etag = hint.map(StoredObject::etag).orElse("");
       hasHintChanged = hintEtag != null && !hintEtag.equals(etag);
       hintChangeNanos = hasHintChanged ? System.nanoTime() : hintChangeNanos;

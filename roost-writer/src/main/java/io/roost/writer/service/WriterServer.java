@@ -67,9 +67,9 @@ public final class WriterServer implements AutoCloseable {
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, publisher, metrics);
-    router = new UpdateRouter(loadStore, publisher, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
+    router = new UpdateRouter(loadStore, storeIdentity, publisher, metrics);
     api =
         new WriterApi(
             settings.token(),

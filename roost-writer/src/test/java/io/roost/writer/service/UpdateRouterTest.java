@@ -13,6 +13,7 @@ import io.roost.client.connection.Transports;
 import io.roost.server.ServerTls;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StoreIdentity;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.Ticket;
@@ -20,6 +21,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.SocketFactory;
@@ -44,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpdateRouterTest {
-  private static final String LEADER_KEY = UpdateRouter.getLeaderKey("a");
+  private static final String LEADER_PREFIX = "catalog/leaders/";
 
   private final List<Writer> writers = new ArrayList<>();
   private final CompletableFuture<Boolean> resumption = new CompletableFuture<>();
@@ -139,9 +142,13 @@ class UpdateRouterTest {
   void aCopiedHintDoesNotSendUpdatesToAnotherStore() throws Exception {
     startForwarding();
     ObjectStore copy = createStore();
-    StoredObject hint = store.get(LEADER_KEY).orElseThrow();
-    copy.put(LEADER_KEY, hint.content(), WriteCondition.NONE);
+    StoredObject hint = readHint(store).orElseThrow();
     var writer = new Writer(copy);
+    // A copy that keeps modification times has the original's store id, and so its key.
+    var identity = new StoreIdentity(copy);
+    identity.refreshIds();
+    String key = UpdateRouter.getLeaderKey(identity.getIds().getFirst(), "a");
+    copy.put(key, hint.content(), WriteCondition.NONE);
     long version = readPointer().getVersion();
 
     while (readLeader(copy).equals(WriterEndpoint.decode(hint.content()))) {
@@ -149,6 +156,30 @@ class UpdateRouterTest {
     }
 
     assertThat(readPointer().getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void aContinuouslyCopiedHintDoesNotSendUpdatesToAnotherStore() throws Exception {
+    startForwarding();
+    ObjectStore copy = createStore();
+    var writer = new Writer(copy);
+    var hintReadCount = new AtomicInteger();
+    writer.beforeRequest =
+        request -> {
+          if (request.startsWith("GET " + LEADER_PREFIX)) {
+            hintReadCount.incrementAndGet();
+            for (ObjectSummary hint : store.list(LEADER_PREFIX)) {
+              byte[] content = store.get(hint.key()).orElseThrow().content();
+              copy.put(hint.key(), content, WriteCondition.NONE);
+            }
+          }
+        };
+
+    while (hintReadCount.get() < 5) {
+      follower.addContendedId(); // The leader renews its hint.
+      writer.addContendedId();
+      assertThat(readIds().contains(nextId)).isFalse();
+    }
   }
 
   @Test
@@ -243,7 +274,11 @@ class UpdateRouterTest {
   }
 
   private static Optional<WriterEndpoint> readLeader(ObjectStore source) {
-    return source.get(LEADER_KEY).flatMap(hint -> WriterEndpoint.decode(hint.content()));
+    return readHint(source).flatMap(hint -> WriterEndpoint.decode(hint.content()));
+  }
+
+  private static Optional<StoredObject> readHint(ObjectStore source) {
+    return source.list(LEADER_PREFIX).stream().findFirst().flatMap(hint -> source.get(hint.key()));
   }
 
   private Pointer readPointer() {
