@@ -375,6 +375,8 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Damage in transit was taken for a corrupt object](bugs/transit-damage-taken-for-corruption.md)
 - [A truncated object in a backup left its version out of the gap](bugs/truncated-backup-object-answers-minimum.md)
 - [A truncated certificate chain or CA file replaced the good one](bugs/truncated-chain-reloaded.md)
+- [Two clocks that were behind expired a new version](bugs/clocks-behind-expire-segment.md)
+- [A copy's writer forwarded updates to the original](bugs/copy-forwards-to-original.md)
 - [Two slow readers fail cold Java checks (open)](bugs/two-slow-readers-fail-java-checks.md)
 - [Two wide exports deadlocked a reader's scans](bugs/two-wide-exports-deadlock-scans.md)
 - [The conflict of an undone replacement named the load as its own competitor](bugs/undone-load-conflicts-with-itself.md)

@@ -6,17 +6,23 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.UpdateMarker;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
-import io.roost.storage.store.StoredObject;
+import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Deletes a segment whose last version is older than its policy's {@code expireAfter}. Blocking and
  * thread-safe.
+ *
+ * <p>The age counts from the first collection that saw the version with such a policy. The clock
+ * log has no reading at the publication, so it cannot show that the clocks were behind then. See
+ * journal/bugs/clocks-behind-expire-segment.md.
  *
  * <p>Invariant: the tombstone replaces exactly the version and the policy revision that were
  * judged, however long the collector stalls.
@@ -51,10 +57,13 @@ final class SegmentExpirer {
       return false;
     }
     VersionRecord record = pointer.history().getLast();
-    // The record is stored after the commit.
+    Optional<Instant> seenTime =
+        UpdateMarker.FIRST_UNSEEN.readTimeAfter(metadata, segment, record.version());
+    if (seenTime.isEmpty() && !isDryRun) {
+      UpdateMarker.FIRST_UNSEEN.raiseVersion(store, environment, segment, record.version() + 1);
+    }
     Deadline deadline =
-        metadata
-            .readObject(record.getKey(), StoredObject::lastModified)
+        seenTime
             .map(storeTime -> Deadline.of(record, storeTime, policy.expireAfter()))
             .orElseGet(() -> clock.createDeadline(policy.expireAfter()));
     deadlines.put(segment, deadline);

@@ -188,6 +188,7 @@ class LifetimeTest extends UpdateFixture {
     setPolicy(null, null, WEEK);
     collectAfter(Duration.ofDays(6));
     addId(1);
+    collectAfter(Duration.ZERO);
     collectAfter(Duration.ofDays(6));
     runCollections(3);
     assertContent("list", 1);
@@ -208,6 +209,7 @@ class LifetimeTest extends UpdateFixture {
   @ValueSource(doubles = {0, 0.5})
   void aSegmentWithALimitOnRemovalsNeverExpiresEvenIfEmpty(double share) {
     setPolicy(share, null, WEEK);
+    collectAfter(Duration.ZERO);
 
     collectAfter(Duration.ofDays(1000));
 
@@ -218,22 +220,19 @@ class LifetimeTest extends UpdateFixture {
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
   void aVersionOrAPolicyChangeDuringTheDecisionKeepsTheSegment(boolean addsId, boolean isAtSwap) {
     setPolicy(null, null, WEEK);
+    collectAfter(Duration.ZERO);
     time.sleep(WEEK.plusDays(1));
     Runnable change = addsId ? () -> addId(1) : () -> setPolicy(null, null, WEEK);
-    var recordReadCount = new AtomicInteger();
 
     CollectionReport report =
         createCollector(
                 isAtSwap
                     ? stallFirstPut(Pointer.PREFIX, change)
-                    : interceptAll(
+                    : interceptOnce(
                         Operation.GET,
-                        "history/list/versions/1",
+                        "history/list/ids/first-unseen-version",
                         request -> {
-                          // The first read verifies the pointer, and the second dates the version.
-                          if (recordReadCount.incrementAndGet() == 2) {
-                            change.run();
-                          }
+                          change.run();
                           return request.get();
                         }))
             .collectGarbage();
@@ -247,6 +246,7 @@ class LifetimeTest extends UpdateFixture {
   void aJumpOfWallClocksShortensNothing(int storeDays, int collectorDays) {
     setPolicy(null, null, WEEK);
     addId(1);
+    collectAfter(Duration.ZERO);
     storeClockOffset = Duration.ofDays(storeDays);
     var jumped =
         new GarbageCollector(store, CollectorOptions.DEFAULT, shiftWallClock(collectorDays));
@@ -260,16 +260,40 @@ class LifetimeTest extends UpdateFixture {
   @ParameterizedTest
   @CsvSource({"-100, 0", "0, -100"})
   void aClockThatWasBehindAtThePublicationShortensNothing(int storeDays, int publisherDays) {
-    collectAfter(Duration.ofDays(200));
-    setPolicy(null, null, WEEK);
-    storeClockOffset = Duration.ofDays(storeDays);
-    new Publisher(store, shiftWallClock(publisherDays)).addIds("list", IdSet.of(1), OPTIONS);
-    storeClockOffset = Duration.ZERO;
+    addIdWithShiftedClocks(storeDays, publisherDays);
 
     runCollections(3);
 
     assertContent("list", 1);
     assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+  }
+
+  @Test
+  void twoClocksThatWereBehindAtThePublicationExpireNoSegment() {
+    addIdWithShiftedClocks(-100, -100);
+
+    runCollections(3);
+
+    assertThat(readPointer().getData()).isNotNull();
+  }
+
+  @Test
+  void expectedFailureTwoClocksThatWereBehindAtThePublicationKeepTheUpdate() {
+    addIdWithShiftedClocks(-100, -100);
+
+    runCollections(3);
+
+    assertThatThrownBy(() -> assertThat(listKeys(UPDATE_PREFIX)).hasSize(1))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** No collection runs while the clocks are shifted. */
+  private void addIdWithShiftedClocks(int storeDays, int publisherDays) {
+    collectAfter(Duration.ofDays(200));
+    setPolicy(null, null, WEEK);
+    storeClockOffset = Duration.ofDays(storeDays);
+    new Publisher(store, shiftWallClock(publisherDays)).addIds("list", IdSet.of(1), OPTIONS);
+    storeClockOffset = Duration.ZERO;
   }
 
   private StorageEnvironment shiftWallClock(int days) {

@@ -52,7 +52,8 @@ final class UpdateRouter implements AutoCloseable {
   private final Map<String, SegmentRoute> routes = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
-  UpdateRouter(ObjectStore store, StoreIdentity storeIdentity, Publisher publisher, WriterMetrics metrics) {
+  UpdateRouter(
+      ObjectStore store, StoreIdentity storeIdentity, Publisher publisher, WriterMetrics metrics) {
     this.store = store;
     this.storeIdentity = storeIdentity;
     this.publisher = publisher;
