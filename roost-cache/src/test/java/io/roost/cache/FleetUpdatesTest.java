@@ -3,8 +3,11 @@ package io.roost.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.ErrorCode;
+import io.roost.protocol.Member;
+import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
+import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
@@ -144,6 +147,32 @@ class FleetUpdatesTest {
     assertThat(standbys.subList(0, 10)).allMatch(this::isCached);
     assertThat(standbys.stream().filter(this::isCached)).hasSizeLessThan(15);
     assertThat(replicas.stream().filter(this::isCached)).hasSizeGreaterThan(25);
+  }
+
+  @Test
+  void keepsTheServingStandbyCopiesUntilTheTargetServes() {
+    Placement target = fixture.assignFleet(8, Map.of(), 0.25f).getAssignment().target();
+    LocalAssignment before = fixture.assignFleet(2, Map.of(), 0.25f);
+    Placement serving = before.getAssignment().serving();
+    Member self = serving.topology().getMember(0);
+    var after = new LocalAssignment(new Assignment(1, target, target, 0.25f), self);
+    List<SegmentVersion> standbys =
+        addSegments(before, Role.STANDBY, 20).stream()
+            .filter(version -> getRole(after, version, 0) == Role.NONE)
+            .limit(5)
+            .toList();
+    standbys.forEach(version -> {
+      var _ = fixture.applyRate(version, 100);
+    });
+    fixture.runTicks(20);
+
+    fixture.cache.setAssignment(
+        new LocalAssignment(new Assignment(0, serving, target, 0.25f), self));
+    for (SegmentVersion version : addSegments(before, Role.REPLICA, 80)) {
+      var _ = fixture.applyRate(version, 1);
+    }
+    fixture.runTicks(100);
+    assertThat(standbys).hasSize(5).allMatch(this::isCached);
   }
 
   @Test

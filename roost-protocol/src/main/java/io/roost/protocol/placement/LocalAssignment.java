@@ -22,7 +22,7 @@ public final class LocalAssignment {
   public enum Role {
     /** It is a replica, or will be one in the target placement. */
     REPLICA,
-    /** It receives the checks if the only replica fails. */
+    /** It receives the checks if the only replica fails or is slow, in either placement. */
     STANDBY,
     NONE
   }
@@ -115,11 +115,15 @@ public final class LocalAssignment {
         if (serving.isReplica(id, servingIndex) || target.isReplica(id, targetIndex)) {
           return Role.REPLICA;
         }
-        if (target.getChoiceCount() > 1 && target.getChoice(id, 1) == targetIndex) {
+        if (isStandby(serving, id, servingIndex) || isStandby(target, id, targetIndex)) {
           role = Role.STANDBY;
         }
       }
       return role;
+    }
+
+    private static boolean isStandby(SegmentPlacement placement, int id, int memberIndex) {
+      return placement.getChoiceCount() > 1 && placement.getChoice(id, 1) == memberIndex;
     }
 
     /** Returns whether callers already send this reader the checks of the chunk {@code key}. */
