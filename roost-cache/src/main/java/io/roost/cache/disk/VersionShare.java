@@ -130,7 +130,7 @@ final class VersionShare {
     } else if (stored == null || (!isSmall() && !stored.holdsDirectory(object))) {
       return getStrongestRole();
     }
-    Role incomplete = Role.NONE;
+    Role incomplete = stored.holdsDirectory(object) ? Role.NONE : getWeakestRole();
     for (int key = object.firstKey(); key <= object.lastKey(); key = roles.getLastKey(key) + 1) {
       Role role = roles.getRole(key, key);
       if (role.compareTo(incomplete) < 0 && !stored.holdsKeys(key, getPartitionEnd(key))) {

@@ -41,6 +41,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -76,13 +77,13 @@ final class DiskFixture implements PageSource, AutoCloseable {
   boolean checksBuffers = true;
 
   DiskTier tier;
+  DiskFiller filler;
 
   private final Path directory;
-  private final Map<SegmentVersion, SegmentObject> objects = new HashMap<>();
-  private final Map<SegmentVersion, RoaringBitmap> idSets = new HashMap<>();
+  private final Map<SegmentVersion, SegmentObject> objects = new ConcurrentHashMap<>();
+  private final Map<SegmentVersion, RoaringBitmap> idSets = new ConcurrentHashMap<>();
   private final AtomicLong nanoTime = new AtomicLong();
   private final AtomicInteger openBufferCount = new AtomicInteger();
-  private DiskFiller filler;
 
   DiskFixture(Path directory) {
     this.directory = directory;
@@ -145,9 +146,12 @@ final class DiskFixture implements PageSource, AutoCloseable {
   }
 
   SegmentVersion publishIds(String segment, RoaringBitmap ids) {
-    int number = objects.size() + 1;
+    return publishIds(segment, objects.size() + 1, ids);
+  }
+
+  SegmentVersion publishIds(String segment, long number, RoaringBitmap ids) {
     SegmentObject object = SegmentObject.encode(IdSet.of(ids.toArray()));
-    var version = new SegmentVersion(segment, number, 0, number * 7919L, object.getDescriptor());
+    var version = new SegmentVersion(segment, number, 0, (objects.size() + 1) * 7919L, object.getDescriptor());
     objects.put(version, object);
     idSets.put(version, ids);
     catalog.put(segment, version);
@@ -160,6 +164,11 @@ final class DiskFixture implements PageSource, AutoCloseable {
     SegmentVersion version = publishIds(segment, RoaringBitmap.xor(getIds(base), invertedIds));
     changeSets.put(version, new ChangeSet(base, InvertedIds.of(invertedIds.stream())));
     return version;
+  }
+
+  void removeObjects() {
+    objects.clear();
+    idSets.clear();
   }
 
   RoaringBitmap getIds(SegmentVersion version) {
@@ -306,7 +315,12 @@ final class DiskFixture implements PageSource, AutoCloseable {
       filler.close();
       tier.close();
     }
-    assertThat(checksBuffers ? openBufferCount.get() : 0).isZero();
+    // A worker may still be ending one of the filler's reads.
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (checksBuffers && openBufferCount.get() != 0) {
+      assertThat(System.nanoTime()).as("buffers are still open").isLessThan(deadlineNanos);
+      Thread.yield();
+    }
   }
 
   private MemorySegment getStoredBytes(RangeRequest request) {
