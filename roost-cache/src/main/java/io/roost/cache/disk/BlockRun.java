@@ -39,7 +39,7 @@ record BlockRun(
   }
 
   BlockRun withRank(int newRank) {
-    return new BlockRun(sourceHash, firstPosition, lastPosition, firstBlock, blockCount, newRank);
+    return newRank == rank ? this : new BlockRun(sourceHash, firstPosition, lastPosition, firstBlock, blockCount, newRank);
   }
 
   boolean sharesBlocks(BlockRun other) {

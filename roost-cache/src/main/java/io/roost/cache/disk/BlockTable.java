@@ -76,10 +76,10 @@ final class BlockTable {
     return new BlockRun(run.sourceHash(), first, last, firstBlock, count, run.rank());
   }
 
-  /** Adds 1 or -1 to the reference counts of the run's blocks. */
-  void addReferences(BlockRun run, int difference) {
+  /** Adds 1 or -1 to the reference counts of adjacent blocks. */
+  void addReferences(int firstBlock, int blockCount, int difference) {
     int count = usedCount;
-    for (int block = run.firstBlock(); block < run.getEndBlock(); block++) {
+    for (int block = firstBlock; block < firstBlock + blockCount; block++) {
       int references = Byte.toUnsignedInt(referenceCounts.get(JAVA_BYTE, block));
       if (references < MAX_REFERENCE_COUNT) {
         referenceCounts.set(JAVA_BYTE, block, (byte) (references + difference));

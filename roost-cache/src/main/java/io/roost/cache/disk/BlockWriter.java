@@ -182,10 +182,9 @@ final class BlockWriter {
               range.firstBlock(),
               range.blockCount(),
               0);
-      BlockTable table = store.index.blocks;
-      share
-          .rankRun(run, table, store.isSpaceScarce())
-          .forEach(part -> store.index.addRun(share.id, part));
+      List<BlockRun> parts = new ArrayList<>();
+      share.rankRun(run, store.index.blocks, store.isSpaceScarce(), parts);
+      store.index.addRuns(share.id, parts);
     }
   }
 }

@@ -78,62 +78,75 @@ final class DiskIndex {
     objects.forEachObject(maxRank, action);
   }
 
-  /** Adds {@code run}, instead of whatever holds its positions. */
-  void addRun(ObjectId id, BlockRun run) {
-    List<BlockRun> added = new ArrayList<>(List.of(run));
-    List<BlockRun> removed = new ArrayList<>();
-    for (BlockRun other : getRuns(id)) {
-      if (other.firstPosition() <= run.lastPosition()
-          && run.firstPosition() <= other.lastPosition()) {
-        removed.add(other);
-        if (other.firstPosition() < run.firstPosition()) {
-          added.add(blocks.clipRun(other, 0, run.firstPosition() - 1));
-        }
-        if (other.lastPosition() > run.lastPosition()) {
-          added.add(blocks.clipRun(other, run.lastPosition() + 1, Long.MAX_VALUE));
+  /** Adds {@code added}, instead of whatever holds their positions. */
+  void addRuns(ObjectId id, List<BlockRun> added) {
+    List<BlockRun> oldRuns = getRuns(id);
+    List<BlockRun> runs = new ArrayList<>(oldRuns);
+    for (BlockRun run : added) {
+      for (int i = runs.size() - 1; i >= 0; i--) {
+        BlockRun other = runs.get(i);
+        if (other.firstPosition() <= run.lastPosition()
+            && run.firstPosition() <= other.lastPosition()) {
+          runs.remove(i);
+          if (other.firstPosition() < run.firstPosition()) {
+            runs.add(blocks.clipRun(other, 0, run.firstPosition() - 1));
+          }
+          if (other.lastPosition() > run.lastPosition()) {
+            runs.add(blocks.clipRun(other, run.lastPosition() + 1, Long.MAX_VALUE));
+          }
         }
       }
+      runs.add(run);
     }
-    replaceRuns(id, removed, added);
+    runs.sort(Comparator.comparingLong(BlockRun::firstPosition));
+    replaceRuns(id, oldRuns, runs);
   }
 
   /** Asks {@code filter} once for each run, in order. */
   void removeRuns(ObjectId id, Predicate<BlockRun> filter) {
-    replaceRuns(id, getRuns(id).stream().filter(filter).toList(), List.of());
-  }
-
-  /** {@code removed} are runs of the object, and {@code added} overlap none of its other runs. */
-  void replaceRuns(ObjectId id, List<BlockRun> removed, List<BlockRun> added) {
-    if (removed.isEmpty() && added.isEmpty()) {
-      return;
+    List<BlockRun> oldRuns = getRuns(id);
+    List<BlockRun> runs = new ArrayList<>(oldRuns);
+    if (runs.removeIf(filter)) {
+      replaceRuns(id, oldRuns, runs);
     }
-    List<BlockRun> runs = new ArrayList<>(getRuns(id));
-    if (!removed.isEmpty()) {
-      runs.removeAll(new HashSet<>(removed));
-    }
-    runs.addAll(added);
-    runs.sort(Comparator.comparingLong(BlockRun::firstPosition));
-    added.forEach(run -> blocks.addReferences(run, 1));
-    publishRuns(id, runs);
-    removed.forEach(run -> blocks.addReferences(run, -1));
-    changedObjects.add(id);
   }
 
   /** Gives the object's runs the ranks that they have in {@code share}. */
   void rankRuns(DiskObject object, VersionShare share, boolean isSpaceScarce) {
-    ObjectId id = object.getId();
     List<BlockRun> runs = object.getRuns();
     List<BlockRun> ranked = new ArrayList<>(runs.size());
-    runs.forEach(run -> ranked.addAll(share.rankRun(run, blocks, isSpaceScarce)));
+    runs.forEach(run -> share.rankRun(run, blocks, isSpaceScarce, ranked));
     if (ranked.size() > runs.size()) {
-      replaceRuns(id, runs, ranked);
+      replaceRuns(object.getId(), runs, ranked);
     } else if (!ranked.equals(runs)) {
-      publishRuns(id, ranked);
+      publishRuns(object.getId(), runs, ranked);
     }
   }
 
-  private void publishRuns(ObjectId id, List<BlockRun> runs) {
-    getRuns(id).forEach(run -> blockCountsByRank[run.rank()] -= Math.max(1, run.blockCount()));
+  /** Both lists are in ascending position, and {@code oldRuns} are all of the object's runs. */
+  void replaceRuns(ObjectId id, List<BlockRun> oldRuns, List<BlockRun> runs) {
+    addReferences(runs, oldRuns, 1);
+    publishRuns(id, oldRuns, runs);
+    addReferences(oldRuns, runs, -1);
+    changedObjects.add(id);
+  }
+
+  /** Adds {@code difference} for the {@code runs} that are not among {@code excludedRuns}. */
+  private void addReferences(List<BlockRun> runs, List<BlockRun> excludedRuns, int difference) {
+    int index = 0;
+    for (BlockRun run : runs) {
+      while (index < excludedRuns.size()
+          && excludedRuns.get(index).firstPosition() < run.firstPosition()) {
+        index++;
+      }
+      if (index == excludedRuns.size() || !excludedRuns.get(index).equals(run)) {
+        blocks.addReferences(run.firstBlock(), run.blockCount(), difference);
+      }
+    }
+  }
+
+  private void publishRuns(ObjectId id, List<BlockRun> oldRuns, List<BlockRun> runs) {
+    oldRuns.forEach(run -> blockCountsByRank[run.rank()] -= Math.max(1, run.blockCount()));
     runs.forEach(run -> blockCountsByRank[run.rank()] += Math.max(1, run.blockCount()));
     objects.putRuns(id, runs, sweepNumber);
   }

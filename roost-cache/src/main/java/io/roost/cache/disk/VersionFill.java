@@ -142,7 +142,7 @@ final class VersionFill {
         filler.reader.clearWindow();
         BitSet changedKeys =
             change.findChangedKeys(filler.reader.readDirectory(change.base()), pages);
-        index.replaceRuns(share.id, List.of(), change.listUnchangedRuns(index, changedKeys));
+        index.addRuns(share.id, change.listUnchangedRuns(index, changedKeys));
         derivableKeys.or(share.listKeys(Role.STANDBY));
         derivableKeys.and(KeyRange.listHeldKeys(index.findObject(ObjectId.of(change.base()))));
         derivableKeys.and(changedKeys);

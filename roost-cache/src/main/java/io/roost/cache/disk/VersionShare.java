@@ -95,15 +95,16 @@ final class VersionShare {
    * Ranks a run. If space is scarce, a small object's run is split by role, so that eviction frees
    * the ids that other readers answer, although this reader can then no longer restore its pages.
    */
-  List<BlockRun> rankRun(BlockRun run, BlockTable table, boolean isSpaceScarce) {
+  void rankRun(BlockRun run, BlockTable table, boolean isSpaceScarce, List<BlockRun> parts) {
     int firstKey = Math.max(BlockRun.getKey(run.firstPosition()), object.firstKey());
     int lastKey = Math.min(BlockRun.getKey(run.lastPosition()), object.lastKey());
     if (!run.holdsIds()) {
-      return List.of(run.withRank(getRank(isSmall() ? getWeakestRole() : getStrongestRole())));
+      parts.add(run.withRank(getRank(isSmall() ? getWeakestRole() : getStrongestRole())));
+return;
     } else if (!isSmall() || !isSpaceScarce || run.blockCount() < MIN_SPLIT_BLOCKS) {
-      return List.of(run.withRank(getRank(getRole(firstKey, lastKey))));
+      parts.add(run.withRank(getRank(getRole(firstKey, lastKey))));
+return;
     }
-    List<BlockRun> parts = new ArrayList<>();
     long position = run.firstPosition();
     Role role = getRole(firstKey, firstKey);
     for (int key = firstKey; key <= lastKey; key = roles.getLastKey(key) + 1) {
@@ -116,7 +117,6 @@ final class VersionShare {
       }
     }
     parts.add(table.clipRun(run, position, Long.MAX_VALUE).withRank(getRank(role)));
-    return parts;
   }
 
   private Role getStrongestRole() {
