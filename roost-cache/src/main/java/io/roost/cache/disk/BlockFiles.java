@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks, striped over a fixed number of files that stay open for direct I/O. Any thread may
@@ -28,8 +29,12 @@ class BlockFiles {
   private static final int STRIPE_BLOCKS = 1024;
   private static final OpenOption DIRECT = findDirectOption();
 
-  /** A read of adjacent blocks within one stripe. */
-  record BlockRead(int firstBlock, MemorySegment buffer) {}
+  /** A read or a write of adjacent blocks within one stripe. */
+  record Transfer(int firstBlock, MemorySegment buffer) {
+    int getBlockCount() {
+      return (int) (buffer.byteSize() / DiskBlock.LENGTH);
+    }
+  }
 
   private record OpenFile(FileChannel channel, int descriptor) {}
 
@@ -37,6 +42,9 @@ class BlockFiles {
 
   /** Keeps a descriptor's number from being closed and reused during an asynchronous read. */
   private final ReentrantReadWriteLock descriptorLock = new ReentrantReadWriteLock();
+
+  /** Null unless the files are open and the platform allows it. */
+  private @Nullable AsyncIo asyncWrites;
 
   static int getStripeEnd(int block) {
     return (block / STRIPE_BLOCKS + 1) * STRIPE_BLOCKS;
@@ -46,24 +54,26 @@ class BlockFiles {
     for (int i = 0; i < FILE_COUNT; i++) {
       String name = NAME_PREFIX + i;
       FileChannel channel = directory.openFile(name, CREATE, READ, WRITE, DIRECT);
-      files.add(new OpenFile(channel, AsyncReads.openFile(directory.getPath().resolve(name))));
+      files.add(new OpenFile(channel, AsyncIo.openFile(directory.getPath().resolve(name))));
     }
+    asyncWrites = AsyncIo.tryCreate(() -> {});
   }
 
   /** Waits for the asynchronous reads in flight. The directory closes the channels. */
   void closeFiles() {
+    closeAsyncWrites();
     descriptorLock.writeLock().lock();
     try {
       files.stream()
           .filter(file -> file.descriptor >= 0)
-          .forEach(file -> AsyncReads.closeFile(file.descriptor));
+          .forEach(file -> AsyncIo.closeFile(file.descriptor));
       files.clear();
     } finally {
       descriptorLock.writeLock().unlock();
     }
   }
 
-  void readBlocks(BlockRead read) throws IOException {
+  void readBlocks(Transfer read) throws IOException {
     FileChannel channel = getFile(read.firstBlock).channel;
     if (channel.read(read.buffer.asByteBuffer(), getOffset(read.firstBlock))
         < read.buffer.byteSize()) {
@@ -72,26 +82,61 @@ class BlockFiles {
   }
 
   /** Runs the reads together, and returns a bit for each that succeeded. */
-  long readBlocks(List<BlockRead> reads, AsyncReads asyncReads) throws IOException {
+  long readBlocks(List<Transfer> reads, AsyncIo asyncIo) throws IOException {
     descriptorLock.readLock().lock();
     try {
-      if (files.size() < FILE_COUNT) {
-        return 0;
-      }
-      for (int i = 0; i < reads.size(); i++) {
-        int block = reads.get(i).firstBlock;
-        asyncReads.setRead(i, getFile(block).descriptor, getOffset(block), reads.get(i).buffer);
-      }
-      return asyncReads.runReads(reads.size());
+      return files.size() < FILE_COUNT ? 0 : runTransfers(reads, /* isWrite= */ false, asyncIo);
     } finally {
       descriptorLock.readLock().unlock();
     }
   }
 
-  void writeBlocks(int firstBlock, MemorySegment blocks) throws IOException {
-    FileChannel channel = getFile(firstBlock).channel;
-    if (channel.write(blocks.asByteBuffer(), getOffset(firstBlock)) < blocks.byteSize()) {
-      throw new IOException("the write of block " + firstBlock + " was partial");
+  /** The free ranges of a full disk are short, so their writes share system calls. */
+  void writeBlocks(List<Transfer> writes) throws IOException {
+    for (int start = 0; start < writes.size(); start += AsyncIo.MAX_TRANSFER_COUNT) {
+      List<Transfer> batch =
+          writes.subList(start, Math.min(writes.size(), start + AsyncIo.MAX_TRANSFER_COUNT));
+      long completeBits = writeTogether(batch);
+      for (int i = 0; i < batch.size(); i++) {
+        // A blocking write works on every platform, and its exception names the cause.
+        if ((completeBits >>> i & 1) == 0) {
+          writeAlone(batch.get(i));
+        }
+      }
+    }
+  }
+
+  private long writeTogether(List<Transfer> writes) {
+    try {
+      return asyncWrites == null ? 0 : runTransfers(writes, /* isWrite= */ true, asyncWrites);
+    } catch (IOException _) {
+      closeAsyncWrites();
+      return 0;
+    }
+  }
+
+  private void writeAlone(Transfer write) throws IOException {
+    FileChannel channel = getFile(write.firstBlock).channel;
+    if (channel.write(write.buffer.asByteBuffer(), getOffset(write.firstBlock))
+        < write.buffer.byteSize()) {
+      throw new IOException("the write of block " + write.firstBlock + " was partial");
+    }
+  }
+
+  private long runTransfers(List<Transfer> transfers, boolean isWrite, AsyncIo asyncIo)
+      throws IOException {
+    for (int i = 0; i < transfers.size(); i++) {
+      int block = transfers.get(i).firstBlock;
+      asyncIo.setTransfer(
+          i, isWrite, getFile(block).descriptor, getOffset(block), transfers.get(i).buffer);
+    }
+    return asyncIo.runTransfers(transfers.size());
+  }
+
+  private void closeAsyncWrites() {
+    if (asyncWrites != null) {
+      asyncWrites.close();
+      asyncWrites = null;
     }
   }
 

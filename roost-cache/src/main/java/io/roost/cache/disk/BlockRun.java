@@ -39,7 +39,9 @@ record BlockRun(
   }
 
   BlockRun withRank(int newRank) {
-    return newRank == rank ? this : new BlockRun(sourceHash, firstPosition, lastPosition, firstBlock, blockCount, newRank);
+    return newRank == rank
+        ? this
+        : new BlockRun(sourceHash, firstPosition, lastPosition, firstBlock, blockCount, newRank);
   }
 
   boolean sharesBlocks(BlockRun other) {

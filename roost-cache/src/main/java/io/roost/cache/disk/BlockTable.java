@@ -67,6 +67,17 @@ final class BlockTable {
     return low;
   }
 
+  /**
+   * Returns the end of the block of {@code run} that holds {@code position}. The search has seen
+   * that the next block starts later, so it is at least {@code position} even after a stale log.
+   */
+  long getLastPosition(BlockRun run, long position) {
+    int nextBlock = findBlock(run, position) + 1;
+    return nextBlock < run.getEndBlock()
+        ? Math.min(run.lastPosition(), Integer.toUnsignedLong(getFirstPosition(nextBlock)) - 1)
+        : run.lastPosition();
+  }
+
   /** Returns the part of {@code run} within a range that overlaps it. */
   BlockRun clipRun(BlockRun run, long firstPosition, long lastPosition) {
     long first = Math.max(firstPosition, run.firstPosition());

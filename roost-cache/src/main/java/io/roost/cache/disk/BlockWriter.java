@@ -4,12 +4,15 @@ import io.roost.bitmap.Block;
 import io.roost.bitmap.BlockEncoder;
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.PageDirectory;
+import io.roost.cache.disk.BlockFiles.Transfer;
 import io.roost.cache.disk.BlockTable.FreeRange;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
+import io.roost.protocol.placement.LocalAssignment.Role;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -31,13 +34,17 @@ final class BlockWriter {
   private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
 
   /** The owner of each buffered block. */
-  private final List<Output> bufferedOutputs = new ArrayList<>();
+  private final List<VersionShare> bufferedShares = new ArrayList<>();
+
+  private final MemorySegment[] blocks = new MemorySegment[BUFFER_BLOCKS];
+  private final int[] blockNumbers = new int[BUFFER_BLOCKS];
 
   /** The bytes that were written when the free space was last measured. */
   private long measuredBytes;
 
   BlockWriter(BlockStore store) {
     this.store = store;
+    Arrays.setAll(blocks, index -> DiskBlock.getBlocks(buffer, index, 1));
   }
 
   /** Returns an upper bound of the blocks for {@code length} bytes of pages or of a directory. */
@@ -55,19 +62,21 @@ final class BlockWriter {
       throws IOException {
     long firstPosition = BlockRun.getFirstPosition(firstKey);
     long lastPosition = BlockRun.getLastPosition(lastKey);
-    var output = new Output(share, firstPosition);
     if (pages.isEmpty()) {
-      output.addRun(firstPosition, lastPosition, new FreeRange(0, 0));
+      int rank = share.getRank(share.getRole(firstKey, lastKey));
+      var run = new BlockRun(share.id.objectHash(), firstPosition, lastPosition, 0, 0, rank);
+      store.index.addRuns(share.id, List.of(run));
       return;
     }
+    var output = new Output(share, firstPosition);
     reserveBuffer(pages.getLast().offset() + pages.getLast().length() - pages.getFirst().offset());
-    BlockEncoder.Output blocks =
+    BlockEncoder.Output encoded =
         (content, lastId) -> output.addBlock(content, Integer.toUnsignedLong(lastId));
     encoder.clear();
     for (PageEntry page : pages) {
-      encoder.addPage(bytes, (long) page.offset() - pages.getFirst().offset(), blocks);
+      encoder.addPage(bytes, (long) page.offset() - pages.getFirst().offset(), encoded);
     }
-    encoder.writeBlock((int) lastPosition, blocks);
+    encoder.writeBlock((int) lastPosition, encoded);
   }
 
   /** Verifies and writes the directory, and the pages if {@code request} includes them. */
@@ -87,28 +96,44 @@ final class BlockWriter {
   }
 
   int getBufferedCount() {
-    return bufferedOutputs.size();
+    return bufferedShares.size();
   }
 
   /** Writes the buffered blocks, and drops those that do not fit or fail. */
   void flushBlocks() throws IOException {
+    if (bufferedShares.isEmpty()) {
+      return;
+    }
+    BlockTable table = store.index.blocks;
+    List<Transfer> writes = new ArrayList<>();
     try {
       // Other programs may have used the free space.
       if (writtenBytes.sum() - measuredBytes >= 8 * buffer.byteSize()) {
         measuredBytes = writtenBytes.sum();
         store.measureCapacity();
       }
-      for (int index = 0; index < getBufferedCount(); ) {
+      int count = 0;
+      while (count < getBufferedCount()) {
         FreeRange range =
-            store.index.blocks.findFreeRange(getBufferedCount() - index, store.getCapacityBlocks());
+            table.findFreeRange(getBufferedCount() - count, store.getCapacityBlocks());
         if (range.blockCount() == 0) {
           break;
         }
-        writeRange(index, range);
-        index += range.blockCount();
+        // The reference lasts until the index has its own.
+        table.addReferences(range.firstBlock(), range.blockCount(), 1);
+        writes.add(
+            new Transfer(
+                range.firstBlock(), DiskBlock.getBlocks(buffer, count, range.blockCount())));
+        for (int i = 0; i < range.blockCount(); i++) {
+          sealBlock(count++, range.firstBlock() + i);
+        }
       }
+      store.files.writeBlocks(writes);
+      writtenBytes.add((long) count * DiskBlock.LENGTH);
+      addRuns(count);
     } finally {
-      bufferedOutputs.clear();
+      writes.forEach(write -> table.addReferences(write.firstBlock(), write.getBlockCount(), -1));
+      bufferedShares.clear();
     }
   }
 
@@ -128,63 +153,72 @@ final class BlockWriter {
     }
   }
 
-  /**
-   * Writes the buffered blocks from {@code startIndex}, and adds a run for each of their owners.
-   */
-  private void writeRange(int startIndex, FreeRange range) throws IOException {
-    MemorySegment blocks = DiskBlock.getBlocks(buffer, startIndex, range.blockCount());
-    List<Output> outputs = bufferedOutputs.subList(startIndex, startIndex + range.blockCount());
-    for (int i = 0; i < outputs.size(); i++) {
-      MemorySegment block = DiskBlock.getBlocks(blocks, i, 1);
-      int number = range.firstBlock() + i;
-      DiskBlock.sealBlock(block, number, outputs.get(i).share.id.objectHash());
-      store.index.blocks.setFirstPosition(number, (int) DiskBlock.getFirstPosition(block));
+  private void sealBlock(int index, int number) {
+    MemorySegment block = blocks[index];
+    DiskBlock.sealBlock(block, number, bufferedShares.get(index).id.objectHash());
+    store.index.blocks.setFirstPosition(number, (int) DiskBlock.getFirstPosition(block));
+    blockNumbers[index] = number;
+  }
+
+  /** Adds the first {@code count} buffered blocks to the index, in one change for each owner. */
+  private void addRuns(int count) {
+    List<BlockRun> runs = new ArrayList<>();
+    for (int start = 0, end = 1; start < count; start = end++) {
+      VersionShare share = bufferedShares.get(start);
+      while (end < count && continuesRun(end)) {
+        end++;
+      }
+      var run =
+          new BlockRun(
+              share.id.objectHash(),
+              DiskBlock.getFirstPosition(blocks[start]),
+              DiskBlock.getLastPosition(blocks[end - 1]),
+              blockNumbers[start],
+              end - start,
+              0);
+      share.rankRun(run, store.index.blocks, store.isSpaceScarce(), runs);
+      if (end == count || !bufferedShares.get(end).equals(share)) {
+        store.index.addRuns(share.id, runs);
+        runs.clear();
+      }
     }
-    store.files.writeBlocks(range.firstBlock(), blocks);
-    writtenBytes.add(blocks.byteSize());
-    for (int start = 0, end; start < outputs.size(); start = end) {
-      Output output = outputs.get(start);
-      end = outputs.lastIndexOf(output) + 1;
-      output.addRun(
-          DiskBlock.getFirstPosition(DiskBlock.getBlocks(blocks, start, 1)),
-          DiskBlock.getLastPosition(DiskBlock.getBlocks(blocks, end - 1, 1)),
-          new FreeRange(range.firstBlock() + start, end - start));
-    }
+  }
+
+  private boolean continuesRun(int index) {
+    long position = DiskBlock.getFirstPosition(blocks[index]);
+    return bufferedShares.get(index).equals(bufferedShares.get(index - 1))
+        && blockNumbers[index] == blockNumbers[index - 1] + 1
+        && blockNumbers[index] != BlockFiles.getStripeEnd(blockNumbers[index - 1])
+        && position == DiskBlock.getLastPosition(blocks[index - 1]) + 1
+        && position != BlockRun.DIRECTORY_POSITION;
   }
 
   /** The blocks of consecutive positions. */
   private final class Output {
     private final VersionShare share;
+    private final boolean skipsOtherReadersBlocks;
     private long nextPosition;
 
     Output(VersionShare share, long firstPosition) {
       this.share = share;
+      skipsOtherReadersBlocks = store.isSpaceScarce() && share.isDivisible();
       nextPosition = firstPosition;
     }
 
     void addBlock(MemorySegment content, long lastPosition) throws IOException {
-      MemorySegment block = DiskBlock.getBlocks(buffer, getBufferedCount(), 1);
-      DiskBlock.getContent(block).copyFrom(content).asSlice(content.byteSize()).fill((byte) 0);
-      DiskBlock.setPositions(block, nextPosition, lastPosition);
+      long firstPosition = nextPosition;
       nextPosition = lastPosition + 1;
-      bufferedOutputs.add(this);
+      if (skipsOtherReadersBlocks
+          && share.getRoleOfPositions(firstPosition, lastPosition) == Role.NONE) {
+        return;
+      }
+      MemorySegment block = blocks[getBufferedCount()];
+      DiskBlock.getContent(block).copyFrom(content).asSlice(content.byteSize()).fill((byte) 0);
+      DiskBlock.setPositions(block, firstPosition, lastPosition);
+      bufferedShares.add(share);
       if (getBufferedCount() == BUFFER_BLOCKS) {
         flushBlocks();
       }
-    }
-
-    void addRun(long firstPosition, long lastPosition, FreeRange range) {
-      var run =
-          new BlockRun(
-              share.id.objectHash(),
-              firstPosition,
-              lastPosition,
-              range.firstBlock(),
-              range.blockCount(),
-              0);
-      List<BlockRun> parts = new ArrayList<>();
-      share.rankRun(run, store.index.blocks, store.isSpaceScarce(), parts);
-      store.index.addRuns(share.id, parts);
     }
   }
 }

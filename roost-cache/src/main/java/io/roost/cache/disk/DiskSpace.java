@@ -1,6 +1,5 @@
 package io.roost.cache.disk;
 
-import java.util.List;
 import java.util.function.IntSupplier;
 
 /** Frees blocks and index entries by rank. Confined to the filler's thread. */
@@ -36,7 +35,9 @@ final class DiskSpace {
       if (findEvictedRank(1) > maxRank) {
         return false;
       }
-      evictRuns(blockCount, Math.min(maxRank, findEvictedRank(countMissingBlocks(blockCount, EVICTED_SHARE))));
+      evictRuns(
+          blockCount,
+          Math.min(maxRank, findEvictedRank(countMissingBlocks(blockCount, EVICTED_SHARE))));
     }
     return true;
   }
@@ -56,12 +57,13 @@ final class DiskSpace {
   }
 
   private long countMissingBlocks(int blockCount, double freeShare) {
-    return index.blocks.getUsedCount() + blockCount - (long) ((1 - freeShare) * store.getCapacityBlocks());
+    return index.blocks.getUsedCount()
+        + blockCount
+        - (long) ((1 - freeShare) * store.getCapacityBlocks());
   }
 
   private boolean hasSpace(int blockCount, double freeShare) {
-    return countMissingBlocks(blockCount, freeShare) <= 0
-        && index.getHeapShare() < 1 - freeShare;
+    return countMissingBlocks(blockCount, freeShare) <= 0 && index.getHeapShare() < 1 - freeShare;
   }
 
   /** Evicts all runs below {@code maxRank}, and as many of that rank as the new blocks need. */

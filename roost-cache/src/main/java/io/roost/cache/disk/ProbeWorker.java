@@ -1,6 +1,6 @@
 package io.roost.cache.disk;
 
-import io.roost.cache.disk.BlockFiles.BlockRead;
+import io.roost.cache.disk.BlockFiles.Transfer;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ final class ProbeWorker implements Runnable {
   private final BlockStore store;
   private final ReadPool<Probe.Part> pool;
   private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
-  private @Nullable AsyncReads asyncReads;
+  private @Nullable AsyncIo asyncIo;
 
   ProbeWorker(BlockStore store, ReadPool<Probe.Part> pool) {
     this.store = store;
@@ -23,20 +23,20 @@ final class ProbeWorker implements Runnable {
 
   @Override
   public void run() {
-    asyncReads = AsyncReads.tryCreate(pool::reportStall);
+    asyncIo = AsyncIo.tryCreate(pool::reportStall);
     pool.runWorker(
         BUFFER_BLOCKS,
-        part -> Math.max(part.getBlockCount(), BUFFER_BLOCKS / AsyncReads.MAX_READ_COUNT),
+        part -> Math.max(part.getBlockCount(), BUFFER_BLOCKS / AsyncIo.MAX_TRANSFER_COUNT),
         this::readParts);
-    closeAsyncReads();
+    closeAsyncIo();
   }
 
   private void readParts(List<Probe.Part> parts) {
-    List<BlockRead> reads = new ArrayList<>(parts.size());
+    List<Transfer> reads = new ArrayList<>(parts.size());
     int blockCount = 0;
     for (Probe.Part part : parts) {
       reads.add(
-          new BlockRead(
+          new Transfer(
               part.getFirstBlock(), DiskBlock.getBlocks(buffer, blockCount, part.getBlockCount())));
       blockCount += part.getBlockCount();
     }
@@ -54,20 +54,20 @@ final class ProbeWorker implements Runnable {
     }
   }
 
-  private long readTogether(List<BlockRead> reads) {
+  private long readTogether(List<Transfer> reads) {
     try {
-      return asyncReads == null ? 0 : store.files.readBlocks(reads, asyncReads);
+      return asyncIo == null ? 0 : store.files.readBlocks(reads, asyncIo);
     } catch (IOException failure) {
       store.failures.recordFailure(DiskFailure.READ, failure.toString());
-      closeAsyncReads();
+      closeAsyncIo();
       return 0;
     }
   }
 
-  private void closeAsyncReads() {
-    if (asyncReads != null) {
-      asyncReads.close();
-      asyncReads = null;
+  private void closeAsyncIo() {
+    if (asyncIo != null) {
+      asyncIo.close();
+      asyncIo = null;
     }
   }
 }

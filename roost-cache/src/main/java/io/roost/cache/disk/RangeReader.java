@@ -5,7 +5,7 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageAssembler;
 import io.roost.bitmap.PageDirectory;
-import io.roost.cache.disk.BlockFiles.BlockRead;
+import io.roost.cache.disk.BlockFiles.Transfer;
 import io.roost.cache.load.PageEntry;
 import io.roost.storage.SegmentVersion;
 import java.io.IOException;
@@ -127,7 +127,7 @@ final class RangeReader {
         int lastBlock = table.findBlock(run, Math.min(readAheadPosition, run.lastPosition()));
         int count = Math.clamp(lastBlock - number + 1L, 1, WINDOW_BLOCKS);
         clearWindow();
-        store.files.readBlocks(new BlockRead(number, DiskBlock.getBlocks(window, 0, count)));
+        store.files.readBlocks(new Transfer(number, DiskBlock.getBlocks(window, 0, count)));
         windowStart = number;
         windowEnd = number + count;
       }

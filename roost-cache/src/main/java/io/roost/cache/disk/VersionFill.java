@@ -13,7 +13,6 @@ import io.roost.protocol.placement.LocalAssignment.Role;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

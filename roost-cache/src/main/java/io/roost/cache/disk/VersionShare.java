@@ -1,12 +1,13 @@
 package io.roost.cache.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.bitmap.ObjectDescriptor;
 import io.roost.cache.index.CachedVersion;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
 import io.roost.storage.SegmentVersion;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ final class VersionShare {
   /** Every replica has at least this rank. */
   static final int MIN_REPLICA_RANK = HALF_RANK_COUNT + convertToRank(PRIOR_REPLICA_VALUE);
 
-  /** A shorter run frees too little to be worth more entries in the index. */
-  private static final int MIN_SPLIT_BLOCKS = 4;
+  /** A shorter object frees too little to be worth more entries in the index. */
+  private static final int MIN_DIVIDED_LENGTH = 3 * DiskBlock.LENGTH;
 
   /** Added to every rate, so that segments without checks are ranked too, smallest first. */
   private static final double PRIOR_PROBE_RATE = 0.01;
@@ -92,31 +93,46 @@ final class VersionShare {
   }
 
   /**
-   * Ranks a run. If space is scarce, a small object's run is split by role, so that eviction frees
-   * the ids that other readers answer, although this reader can then no longer restore its pages.
+   * Returns whether a disk that is nearly full keeps only the blocks in which this reader has a
+   * role. It can then no longer restore the pages, which memory needs of a small object with many
+   * checks.
    */
+  boolean isDivisible() {
+    return isSmall()
+        && object.length() >= MIN_DIVIDED_LENGTH
+        && getRank(Role.STANDBY) < MIN_REPLICA_RANK;
+  }
+
+  /** Adds {@code run} with its rank to {@code parts}, divided by role if space is scarce. */
   void rankRun(BlockRun run, BlockTable table, boolean isSpaceScarce, List<BlockRun> parts) {
-    int firstKey = Math.max(BlockRun.getKey(run.firstPosition()), object.firstKey());
-    int lastKey = Math.min(BlockRun.getKey(run.lastPosition()), object.lastKey());
-    if (!run.holdsIds()) {
-      parts.add(run.withRank(getRank(isSmall() ? getWeakestRole() : getStrongestRole())));
-return;
-    } else if (!isSmall() || !isSpaceScarce || run.blockCount() < MIN_SPLIT_BLOCKS) {
-      parts.add(run.withRank(getRank(getRole(firstKey, lastKey))));
-return;
+    if (!isSpaceScarce || !run.holdsIds() || !isDivisible()) {
+      parts.add(run.withRank(getRank(getRoleOfPositions(run.firstPosition(), run.lastPosition()))));
+      return;
     }
-    long position = run.firstPosition();
-    Role role = getRole(firstKey, firstKey);
-    for (int key = firstKey; key <= lastKey; key = roles.getLastKey(key) + 1) {
-      Role nextRole = roles.getRole(key, key);
-      if (nextRole != role) {
-        long end = BlockRun.getFirstPosition(key);
-        parts.add(table.clipRun(run, position, end - 1).withRank(getRank(role)));
-        position = end;
-        role = nextRole;
+    long partStart = run.firstPosition();
+    Role partRole = null;
+    for (long position = partStart, last; position <= run.lastPosition(); position = last + 1) {
+      last = table.getLastPosition(run, position);
+      Role role = getRoleOfPositions(position, last);
+      if (partRole != null && role != partRole) {
+        parts.add(table.clipRun(run, partStart, position - 1).withRank(getRank(partRole)));
+        partStart = position;
       }
+      partRole = role;
     }
-    parts.add(table.clipRun(run, position, Long.MAX_VALUE).withRank(getRank(role)));
+    parts.add(
+        table.clipRun(run, partStart, Long.MAX_VALUE).withRank(getRank(requireNonNull(partRole))));
+  }
+
+  /** Returns the role for which the positions of a block or a run are kept. */
+  Role getRoleOfPositions(long firstPosition, long lastPosition) {
+    return firstPosition < BlockRun.DIRECTORY_POSITION
+        ? getRole(BlockRun.getKey(firstPosition), BlockRun.getKey(lastPosition))
+        : getDirectoryRole();
+  }
+
+  private Role getDirectoryRole() {
+    return isDivisible() ? getWeakestRole() : getStrongestRole();
   }
 
   private Role getStrongestRole() {
@@ -127,10 +143,10 @@ return;
   Role findIncompleteRole(@Nullable DiskObject stored) {
     if (object.cardinality() == 0) {
       return Role.NONE;
-    } else if (stored == null || (!isSmall() && !stored.holdsDirectory(object))) {
+    } else if (stored == null) {
       return getStrongestRole();
     }
-    Role incomplete = stored.holdsDirectory(object) ? Role.NONE : getWeakestRole();
+    Role incomplete = stored.holdsDirectory(object) ? Role.NONE : getDirectoryRole();
     for (int key = object.firstKey(); key <= object.lastKey(); key = roles.getLastKey(key) + 1) {
       Role role = roles.getRole(key, key);
       if (role.compareTo(incomplete) < 0 && !stored.holdsKeys(key, getPartitionEnd(key))) {

@@ -355,7 +355,9 @@ final class DiskFaultTest {
     try {
       files.openFiles(opened);
       assertThatIOException()
-          .isThrownBy(() -> files.writeBlocks(0, DiskBlock.allocateBlocks(1).asSlice(0, 100)))
+          .isThrownBy(() ->
+              files.writeBlocks(
+                  List.of(new BlockFiles.Transfer(0, DiskBlock.allocateBlocks(1).asSlice(0, 100)))))
           .withMessageContaining("block size");
     } finally {
       files.closeFiles();

@@ -253,6 +253,49 @@ final class DiskFillTest {
   }
 
   @Test
+  void newVersionsOnAFullDiskCauseNoOtherReadsAndWriteOnlyItsOwnBlocks() {
+    List<SegmentVersion> versions = publishTenant(400);
+    disk.startTier(12 * MIB);
+    IntStream.range(0, 5).forEach(_ -> disk.runNextSweep());
+    disk.storeReadCount.set(0);
+    disk.storeReadBytes.set(0);
+    long initialBytes = disk.tier.getStatistics().writtenBytes();
+
+    for (int i = 0; i < 30; i++) {
+      SegmentVersion replaced = versions.get(i);
+      disk.followSegment(disk.publishIds(replaced.segment(), disk.getIds(replaced)).segment());
+      if (i % 3 == 2) {
+        IntStream.range(0, 2).forEach(_ -> disk.runNextSweep());
+      }
+    }
+
+    assertThat(disk.storeReadCount).hasValueBetween(30, 35);
+    assertThat(disk.tier.getStatistics().writtenBytes() - initialBytes)
+        .isLessThan(disk.storeReadBytes.get() * 3 / 4);
+  }
+
+  @Test
+  void aFullDiskCanRestoreASmallObjectOnceItHasManyChecks() {
+    SegmentVersion version = publishTenant(400).getFirst();
+    disk.startTier(12 * MIB);
+    IntStream.range(0, 5).forEach(_ -> disk.runNextSweep());
+    assertThat(disk.tier.holdsKeys(version, 0, Character.MAX_VALUE)).isFalse();
+
+    disk.setRate(version.segment(), 100);
+    disk.runNextSweep();
+
+    assertThat(disk.countMisses(version)).isZero();
+  }
+
+  /** Publishes objects of 64 KiB whose ids span four readers. */
+  private List<SegmentVersion> publishTenant(int segmentCount) {
+    disk.assignment =
+        DiskFixture.createAssignment(4, new PartitionScheme(0, 16 + 6, 16).withLocalSpan(1024));
+    var ids = RoaringBitmap.bitmapOf(IntStream.range(0, 30_000).map(i -> i * 2200).toArray());
+    return IntStream.range(0, segmentCount).mapToObj(i -> disk.publishIds("t-" + i, ids)).toList();
+  }
+
+  @Test
   void limitsTheWriteRate() {
     IntStream.range(0, 20).forEach(index -> disk.publishSegment("segment-" + index, 256));
     disk.writeBytesPerSecond = MIB;

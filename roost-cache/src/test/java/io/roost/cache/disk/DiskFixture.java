@@ -151,7 +151,9 @@ final class DiskFixture implements PageSource, AutoCloseable {
 
   SegmentVersion publishIds(String segment, long number, RoaringBitmap ids) {
     SegmentObject object = SegmentObject.encode(IdSet.of(ids.toArray()));
-    var version = new SegmentVersion(segment, number, 0, (objects.size() + 1) * 7919L, object.getDescriptor());
+    var version =
+        new SegmentVersion(
+            segment, number, 0, (objects.size() + 1) * 7919L, object.getDescriptor());
     objects.put(version, object);
     idSets.put(version, ids);
     catalog.put(segment, version);
@@ -366,21 +368,21 @@ final class DiskFixture implements PageSource, AutoCloseable {
 
   private final class FaultyFiles extends BlockFiles {
     @Override
-    void readBlocks(BlockRead read) throws IOException {
+    void readBlocks(Transfer read) throws IOException {
       readFault.injectFault();
       super.readBlocks(read);
     }
 
     @Override
-    long readBlocks(List<BlockRead> reads, AsyncReads asyncReads) throws IOException {
+    long readBlocks(List<Transfer> reads, AsyncIo asyncIo) throws IOException {
       readFault.injectFault();
-      return super.readBlocks(reads, asyncReads);
+      return super.readBlocks(reads, asyncIo);
     }
 
     @Override
-    void writeBlocks(int firstBlock, MemorySegment blocks) throws IOException {
+    void writeBlocks(List<Transfer> writes) throws IOException {
       writeFault.injectFault();
-      super.writeBlocks(firstBlock, blocks);
+      super.writeBlocks(writes);
     }
 
     @Override

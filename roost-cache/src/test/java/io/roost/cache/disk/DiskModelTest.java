@@ -8,6 +8,8 @@ import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
+import io.roost.protocol.placement.PartitionScheme;
+import io.roost.storage.SegmentVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.roaringbitmap.RoaringBitmap;
-import io.roost.protocol.placement.PartitionScheme;
-import io.roost.storage.SegmentVersion;
 
 /**
  * Runs random publishes, restores, placements, crashes and delayed reads on a disk that is too
@@ -43,7 +43,9 @@ final class DiskModelTest {
   @AutoClose private final DiskFixture disk;
   private final List<SegmentVersion> versions = new ArrayList<>();
 
-  /** Earlier contents of the log and the blocks, which a power loss may leave in any combination. */
+  /**
+   * Earlier contents of the log and the blocks, which a power loss may leave in any combination.
+   */
   private final Map<Path, byte[]> staleFiles = new HashMap<>();
 
   private SplittableRandom random = new SplittableRandom(0);
@@ -147,7 +149,8 @@ final class DiskModelTest {
   }
 
   private void saveFiles() throws IOException {
-    for (Path file : List.of(disk.fileDirectory.resolve(BlockStore.LOG_NAME), disk.getFirstFile())) {
+    for (Path file :
+        List.of(disk.fileDirectory.resolve(BlockStore.LOG_NAME), disk.getFirstFile())) {
       staleFiles.put(file, Files.readAllBytes(file));
     }
   }
@@ -188,7 +191,8 @@ final class DiskModelTest {
           }
         };
     long seed = random.nextLong();
-    var read = CompletableFuture.runAsync(() -> readVersion(version, seed), Thread::startVirtualThread);
+    var read =
+        CompletableFuture.runAsync(() -> readVersion(version, seed), Thread::startVirtualThread);
     CompletableFuture.anyOf(started, read).join();
     disk.readFault = () -> {};
     try {

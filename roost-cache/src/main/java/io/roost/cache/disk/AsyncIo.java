@@ -2,6 +2,7 @@ package io.roost.cache.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import io.roost.cache.memory.Libc;
 import java.io.IOException;
@@ -15,13 +16,14 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs many direct reads with two system calls, through Linux's native asynchronous I/O. One read
- * takes 30 µs of CPU time on a virtual disk, most of it to notify the device, and 32 together take
- * 4 µs each. Container runtimes allow these calls and often forbid io_uring. Not thread-safe.
+ * Runs many direct reads or writes with two system calls, through Linux's native asynchronous I/O.
+ * One read takes 30 µs of CPU time on a virtual disk, most of it to notify the device, and 32
+ * together take 4 µs each. Container runtimes allow these calls and often forbid io_uring. Not
+ * thread-safe.
  */
 @SuppressWarnings("restricted")
-final class AsyncReads implements AutoCloseable {
-  static final int MAX_READ_COUNT = 32;
+final class AsyncIo implements AutoCloseable {
+  static final int MAX_TRANSFER_COUNT = 32;
 
   /** About the store's latency, so a slow disk at most doubles the time of a miss. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
@@ -39,12 +41,16 @@ final class AsyncReads implements AutoCloseable {
   private static final int OPENAT = IS_X86 ? 257 : 56;
   private static final int CLOSE = IS_X86 ? 3 : 57;
   private static final int O_DIRECT = IS_X86 ? 0x4000 : 0x10000;
+  private static final int O_RDWR = 2;
+  private static final int O_NOFOLLOW = IS_X86 ? 0x20000 : 0x8000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int AT_FDCWD = -100;
   private static final int EINTR = 4;
 
-  // The layouts of struct iocb, whose operation 0 is a read, and of struct io_event.
+  // The layouts of struct iocb, whose operations 0 and 1 are a read and a write, and of struct
+  // io_event.
   private static final int REQUEST_LENGTH = 64;
+  private static final int OPERATION_FIELD = 16;
   private static final int DESCRIPTOR_FIELD = 20;
   private static final int BUFFER_FIELD = 24;
   private static final int LENGTH_FIELD = 32;
@@ -73,7 +79,7 @@ final class AsyncReads implements AutoCloseable {
       arena.allocateFrom(JAVA_LONG, 0, STALL_TIMEOUT.toNanos());
   private final Runnable stallListener;
 
-  private AsyncReads(Runnable stallListener) {
+  private AsyncIo(Runnable stallListener) {
     this.stallListener = stallListener;
   }
 
@@ -83,22 +89,25 @@ final class AsyncReads implements AutoCloseable {
    * @param stallListener runs when no read has completed for {@link #STALL_TIMEOUT}. The kernel
    *     decides that, so a pause of this process does not count.
    */
-  static @Nullable AsyncReads tryCreate(Runnable stallListener) {
-    var reads = new AsyncReads(stallListener);
+  static @Nullable AsyncIo tryCreate(Runnable stallListener) {
+    var reads = new AsyncIo(stallListener);
     return IS_SUPPORTED
-            && callSystem(reads.errno, IO_SETUP, MAX_READ_COUNT, reads.context.address(), 0, 0, 0)
+            && callSystem(
+                    reads.errno, IO_SETUP, MAX_TRANSFER_COUNT, reads.context.address(), 0, 0, 0)
                 == 0
         ? reads
         : null;
   }
 
-  /** Returns a descriptor for direct reads, or a negative number. */
+  /** Returns a descriptor for direct I/O, or a negative number. */
   static int openFile(Path file) {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(file.toString()).address();
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       return IS_SUPPORTED
-          ? (int) callSystem(errno, OPENAT, AT_FDCWD, name, O_DIRECT | O_CLOEXEC, 0, 0)
+          ? (int)
+              callSystem(
+                  errno, OPENAT, AT_FDCWD, name, O_RDWR | O_DIRECT | O_NOFOLLOW | O_CLOEXEC, 0, 0)
           : -1;
     }
   }
@@ -110,9 +119,10 @@ final class AsyncReads implements AutoCloseable {
     }
   }
 
-  void setRead(int index, int descriptor, long offset, MemorySegment buffer) {
+  void setTransfer(int index, boolean isWrite, int descriptor, long offset, MemorySegment buffer) {
     long request = (long) index * REQUEST_LENGTH;
     requests.set(JAVA_LONG, request, index);
+    requests.set(JAVA_SHORT, request + OPERATION_FIELD, (short) (isWrite ? 1 : 0));
     requests.set(JAVA_INT, request + DESCRIPTOR_FIELD, descriptor);
     requests.set(JAVA_LONG, request + BUFFER_FIELD, buffer.address());
     requests.set(JAVA_LONG, request + LENGTH_FIELD, buffer.byteSize());
@@ -121,15 +131,15 @@ final class AsyncReads implements AutoCloseable {
   }
 
   /**
-   * Runs the first {@code count} reads, and returns a bit for each that filled its buffer.
+   * Runs the first {@code count} transfers, and returns a bit for each that was complete.
    *
-   * @throws IOException if reads may still be in flight, until {@link #close}
+   * @throws IOException if transfers may still be in flight, until {@link #close}
    */
-  long runReads(int count) throws IOException {
+  long runTransfers(int count) throws IOException {
     long id = context.get(JAVA_LONG, 0);
     long pendingCount = callSystem(errno, IO_SUBMIT, id, count, requestAddresses.address(), 0, 0);
     long timeout = stallTimeout.address();
-    long completeReads = 0;
+    long completeBits = 0;
     while (pendingCount > 0) {
       long eventCount =
           callSystem(
@@ -141,7 +151,7 @@ final class AsyncReads implements AutoCloseable {
         long index = events.get(JAVA_LONG, i * EVENT_LENGTH);
         if (events.get(JAVA_LONG, i * EVENT_LENGTH + RESULT_FIELD)
             == requests.get(JAVA_LONG, index * REQUEST_LENGTH + LENGTH_FIELD)) {
-          completeReads |= 1L << index;
+          completeBits |= 1L << index;
         }
       }
 
@@ -150,17 +160,17 @@ final class AsyncReads implements AutoCloseable {
         stallListener.run();
       }
     }
-    return completeReads;
+    return completeBits;
   }
 
-  /** Waits for any reads in flight. */
+  /** Waits for any transfers in flight. */
   @Override
   public void close() {
     var _ = callSystem(errno, IO_DESTROY, context.get(JAVA_LONG, 0), 0, 0, 0, 0);
   }
 
   private MemorySegment allocateArray(int elementLength) {
-    return arena.allocate((long) MAX_READ_COUNT * elementLength, Long.BYTES);
+    return arena.allocate((long) MAX_TRANSFER_COUNT * elementLength, Long.BYTES);
   }
 
   /** Returns the result, or the negated error number. */
