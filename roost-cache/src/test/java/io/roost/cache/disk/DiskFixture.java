@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -321,7 +322,7 @@ final class DiskFixture implements PageSource, AutoCloseable {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
     while (checksBuffers && openBufferCount.get() != 0) {
       assertThat(System.nanoTime()).as("buffers are still open").isLessThan(deadlineNanos);
-      Thread.yield();
+      LockSupport.parkNanos(100_000);
     }
   }
 
