@@ -3,7 +3,7 @@ package io.roost.cache.disk;
 import io.roost.bitmap.CorruptDataException;
 import io.roost.bitmap.Page;
 import io.roost.bitmap.PageDeriver;
-import io.roost.cache.disk.FillQueue.Candidate;
+import io.roost.cache.disk.Candidates.Candidate;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeRequest;

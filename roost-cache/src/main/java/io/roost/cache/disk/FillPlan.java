@@ -1,6 +1,6 @@
 package io.roost.cache.disk;
 
-import io.roost.cache.disk.FillQueue.Candidate;
+import io.roost.cache.disk.Candidates.Candidate;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LocalAssignment;
@@ -264,6 +264,7 @@ final class FillPlan {
           index.removeRuns(object.getId(), _ -> true);
         }
       });
+      queues.forEach(FillQueue::finishSweep);
       hasRanks = true;
     }
     return true;

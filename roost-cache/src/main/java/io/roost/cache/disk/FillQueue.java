@@ -1,5 +1,6 @@
 package io.roost.cache.disk;
 
+import io.roost.cache.disk.Candidates.Candidate;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -11,15 +12,8 @@ import org.jspecify.annotations.Nullable;
  * to the filler's thread.
  */
 final class FillQueue {
-  /** Bounds the heap. The next sweep finds those that did not fit. */
-  static final int MAX_CANDIDATE_COUNT = 16_384;
-
-  /**
-   * A segment whose latest version lacks bytes on disk.
-   *
-   * @param isNewVersion whether checks may be about to switch to it
-   */
-  record Candidate(int rank, String segment, boolean isNewVersion) {}
+  /** Bounds the heap of the names. The next sweep finds those that did not fit. */
+  static final int MAX_CANDIDATE_BYTES = 1 << 20;
 
   /** The started fills that have a next step. */
   final NavigableSet<VersionFill> readyFills =
@@ -27,8 +21,7 @@ final class FillQueue {
           Comparator.<VersionFill>comparingInt(fill -> fill.rank)
               .thenComparing(fill -> fill.share.version.segment()));
 
-  private final NavigableSet<Candidate> candidates =
-      new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparing(Candidate::segment));
+  private final Candidates candidates = new Candidates();
   private final int maxReadCount;
   private final int maxReadBytes;
   private int readCount;
@@ -43,27 +36,25 @@ final class FillQueue {
   }
 
   int getCandidateCount() {
-    return candidates.size();
+    return candidates.getCount();
   }
 
   /** Returns the highest rank of a ready fill or a candidate, or 0 if there is none. */
   int getBestRank() {
-    return Math.max(
-        readyFills.isEmpty() ? 0 : readyFills.last().rank,
-        candidates.isEmpty() ? 0 : candidates.last().rank);
+    return Math.max(readyFills.isEmpty() ? 0 : readyFills.last().rank, candidates.getHighestRank());
   }
 
-  /** Removes and returns the best candidate, unless a ready fill ranks as high. */
+  /** Removes and returns the best candidate, unless a ready fill ranks as high. One must exist. */
   @Nullable Candidate pollCandidate() {
     return !readyFills.isEmpty() && readyFills.last().rank == getBestRank()
         ? null
-        : candidates.pollLast();
+        : candidates.removeLast(candidates.getHighestRank());
   }
 
   void addCandidate(Candidate candidate) {
-    candidates.add(candidate);
-    if (candidates.size() > MAX_CANDIDATE_COUNT) {
-      dropRank(candidates.removeFirst().rank);
+    candidates.addCandidate(candidate);
+    while (candidates.getByteCount() > MAX_CANDIDATE_BYTES) {
+      dropRank(candidates.removeLast(candidates.getLowestRank()).rank());
     }
   }
 
@@ -74,7 +65,7 @@ final class FillQueue {
 
   /** Forgets what ranks below data that did not fit. */
   void rejectRank(int rank) {
-    candidates.headSet(new Candidate(rank, "", false)).clear();
+    candidates.removeRanksBelow(rank);
     droppedRank = droppedRank <= rank ? 0 : droppedRank;
   }
 
@@ -90,6 +81,14 @@ final class FillQueue {
 
   void startSweep() {
     droppedRank = 0;
+    candidates.markOutdated();
+  }
+
+  /**
+   * Removes the earlier candidates, since the sweep has added those again that still lack bytes.
+   */
+  void finishSweep() {
+    candidates.removeOutdated();
   }
 
   boolean canStartRead() {

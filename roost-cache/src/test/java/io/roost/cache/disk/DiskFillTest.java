@@ -315,8 +315,9 @@ final class DiskFillTest {
 
   @Test
   void loadsMoreObjectsThanOneSweepQueuesWithoutWaitingForThePeriod() {
-    int count = FillQueue.MAX_CANDIDATE_COUNT + 100;
-    IntStream.range(0, count).forEach(i -> disk.publishIds("t-" + i, RoaringBitmap.bitmapOf(i)));
+    String prefix = "t".repeat(120);
+    int count = FillQueue.MAX_CANDIDATE_BYTES / prefix.length();
+    IntStream.range(0, count).forEach(i -> disk.publishIds(prefix + i, RoaringBitmap.bitmapOf(i)));
     disk.startTier(80 * MIB);
     disk.startTier(80 * MIB);
 
