@@ -16,8 +16,9 @@ final class ErrorDecoder {
     if (lastRefusal != null && ByteBufUtil.equals(payload, lastPayload)) {
       return lastRefusal;
     }
-    lastPayload = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(payload));
+    byte[] bytes = ByteBufUtil.getBytes(payload);
     RoostException error = Requests.readError(payload);
+    lastPayload = Unpooled.wrappedBuffer(bytes);
     lastRefusal = error.getCode().isRetryable() ? error : null;
     return error;
   }

@@ -211,6 +211,8 @@ final class ReaderConnection {
     Call<?> call = pendingCalls.find(requestId);
     if (call != null) {
       handleResponse(call, input, frameOffset);
+      // A failed write fails every pending call, so call must have ended before it.
+      sendHeldChecks();
     } else if (requestId == CONTROL_REQUEST_ID && type == FrameType.ERROR) {
       fail(Requests.readError(input));
     } else if (requestId == CONTROL_REQUEST_ID) {
@@ -252,7 +254,6 @@ final class ReaderConnection {
     if (call.isUnacknowledged()) {
       window.remove(call);
       recordResponseTime(call);
-      sendHeldChecks();
     }
     if (Frames.isAcknowledgement(input, frameOffset)) {
       if (call.isCancelled) {
