@@ -16,6 +16,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
+import io.roost.query.admission.BackgroundShare;
 import io.roost.query.admission.Overload;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
@@ -36,6 +37,7 @@ import io.roost.reader.fleet.PeerMessenger;
 import io.roost.reader.fleet.SystemScheduler;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
+import io.roost.reader.net.StallSampler;
 import io.roost.reader.peer.Peers;
 import io.roost.reader.service.ReaderMonitor;
 import io.roost.reader.service.ReaderServices;
@@ -128,6 +130,8 @@ public final class ReaderServer implements AutoCloseable {
         diskSettings == null
             ? settings.memory()
             : settings.memory().addRuntimeBytes("--disk-cache", diskSettings.getOffHeapBytes());
+    var backgroundShare = new BackgroundShare(System::nanoTime);
+    eventLoops.forEach(loop -> StallSampler.startSampling(loop, backgroundShare::recordStall));
     var fetcher =
         new FetchScheduler(
             openStore(stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT), memory.fetchBytes());
@@ -268,7 +272,8 @@ public final class ReaderServer implements AutoCloseable {
             resolver::findLatestVersion,
             new ChangeSetReader(pointerStore)::readRecord,
             new ChangeBlockLoader(fetcher)::loadIds,
-            fleet::getAssignment));
+            fleet::getAssignment),
+        backgroundShare::getPauseNanos);
     Catalog catalog = Catalog.of(resolver);
     fleet.start(
         catalog,

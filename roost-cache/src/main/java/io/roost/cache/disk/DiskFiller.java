@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,15 +133,19 @@ final class DiskFiller {
     wakeUps.release();
   }
 
-  void runLoop() {
+  /** {@code pauses} maps the duration of a step to the pause after it, in nanoseconds. */
+  void runLoop(LongUnaryOperator pauses) {
     try {
       while (!isStopping) {
+        long startNanos = nanoClock.getAsLong();
         boolean hasMoreWork = false;
         try {
           hasMoreWork = runStep();
         } catch (RuntimeException failure) {
           store.stopWrites(failure);
         }
+        long pauseNanos = pauses.applyAsLong(nanoClock.getAsLong() - startNanos);
+        TimeUnit.NANOSECONDS.sleep(Math.min(pauseNanos, SAVE_INTERVAL.toNanos()));
         if (!hasMoreWork) {
           var _ =
               wakeUps.tryAcquire(

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,9 +89,14 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     }
   }
 
-  /** Opens the directory in the background, and keeps it filled from {@code source}. */
-  public void startFill(PageSource source, FillEnvironment environment) {
-    fillerThread = startThread("roost-disk-fill", createFiller(source, environment)::runLoop);
+  /**
+   * Opens the directory in the background, and keeps it filled from {@code source}.
+   *
+   * @param pauses maps the nanoseconds for which the fill has worked to those for which it pauses
+   */
+  public void startFill(PageSource source, FillEnvironment environment, LongUnaryOperator pauses) {
+    DiskFiller created = createFiller(source, environment);
+    fillerThread = startThread("roost-disk-fill", () -> created.runLoop(pauses));
   }
 
   DiskFiller createFiller(PageSource source, FillEnvironment environment) {

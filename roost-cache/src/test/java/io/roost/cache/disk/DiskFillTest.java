@@ -51,6 +51,19 @@ final class DiskFillTest {
   }
 
   @Test
+  void pausesAfterAStepForTheGivenTime() {
+    disk.startTier(8 * MIB);
+    long startNanos = System.nanoTime();
+
+    disk.filler.runLoop(_ -> {
+      disk.filler.requestStop();
+      return 100_000_000;
+    });
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(100_000_000);
+  }
+
+  @Test
   void readsOneBlockForACheckAndAtMostTwoForEachIdOfABatch() {
     SegmentVersion version = disk.publishSegment("large", 3000);
     disk.startTier(8 * MIB);

@@ -8,6 +8,7 @@ import io.roost.cache.load.PageSource;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.query.fetch.ScanFetcher;
 import io.roost.query.system.TimeSlice;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a reader to its optional {@link DiskTier}. Without one, it wraps nothing. */
@@ -27,9 +28,9 @@ public final class ReaderDisk implements AutoCloseable {
     return tier == null ? fallback : fallback.withTier(tier::readBytes);
   }
 
-  public void startFill(PageSource source, FillEnvironment environment) {
+  public void startFill(PageSource source, FillEnvironment environment, LongUnaryOperator pauses) {
     if (tier != null) {
-      tier.startFill(source, environment);
+      tier.startFill(source, environment, pauses);
     }
   }
 
