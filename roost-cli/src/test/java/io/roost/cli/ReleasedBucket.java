@@ -19,7 +19,10 @@ import io.roost.storage.store.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -43,26 +46,35 @@ final class ReleasedBucket {
   private ReleasedBucket() {}
 
   public static void main(String[] arguments) throws IOException {
+    // An archive holds modification times in whole seconds, as S3 does.
+    InstantSource clock = InstantSource.tick(InstantSource.system(), Duration.ofSeconds(1));
     writeArchive(
-        new InMemoryObjectStore(),
+        new InMemoryObjectStore(clock),
         Path.of(arguments[0] + "-s3.zip"),
         ReleasedBucket::publishSegments);
     writeArchive(
-        new KeyCreatingObjectStore(new InMemoryObjectStore()),
+        new KeyCreatingObjectStore(new InMemoryObjectStore(clock)),
         Path.of(arguments[0] + "-minio.zip"),
         ReleasedBucket::publishSegments);
     writeArchive(
-        new InMemoryObjectStore(),
+        new InMemoryObjectStore(clock),
         Path.of(arguments[0] + "-updates.zip"),
         ReleasedBucket::publishUpdates);
   }
 
   /** Returns a store with the archive's objects and its kind of conditional writes. */
   static ObjectStore loadArchive(String resourceName) throws IOException {
-    ObjectStore store = new InMemoryObjectStore();
+    var clock = new AtomicReference<>(InstantSource.system());
+    ObjectStore store = new InMemoryObjectStore(() -> clock.get().instant());
     try (var archive = new ZipInputStream(ReleasedBucket.class.getResourceAsStream(resourceName))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        // With another modification time of this key, the bucket would be a restored copy.
+        // All other keys are new, so that no retention time has passed.
+        if (entry.getName().equals("guard/origin")) {
+          clock.set(InstantSource.fixed(entry.getLastModifiedTime().toInstant()));
+        }
         store.put(entry.getName(), archive.readAllBytes(), WriteCondition.NONE);
+        clock.set(InstantSource.system());
       }
     }
     return resourceName.endsWith("-minio.zip") ? new KeyCreatingObjectStore(store) : store;
@@ -96,7 +108,8 @@ final class ReleasedBucket {
     new GarbageCollector(store, CollectorOptions.DEFAULT).collectGarbage();
     try (var archive = new ZipOutputStream(Files.newOutputStream(file))) {
       for (ObjectSummary object : store.list("")) {
-        archive.putNextEntry(new ZipEntry(object.key()));
+        archive.putNextEntry(
+            new ZipEntry(object.key()).setLastModifiedTime(FileTime.from(object.lastModified())));
         store.openStream(object.key()).transferTo(archive);
       }
     }

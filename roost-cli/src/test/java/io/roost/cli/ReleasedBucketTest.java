@@ -20,7 +20,6 @@ import io.roost.storage.backup.Restore;
 import io.roost.storage.backup.TransferProgress;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
-import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
@@ -106,7 +105,7 @@ class ReleasedBucketTest {
       assertThat(record.version()).isEqualTo(version);
       assertThat(record.source()).isEqualTo(options.source());
       assertThat(record.notes().entrySet())
-          .filteredOn(note -> !note.getKey().equals(HistoryLinks.NOTE))
+          .filteredOn(note -> !note.getKey().startsWith("roost."))
           .containsExactlyElementsOf(options.notes().entrySet());
     }
     assertThat(publisher.beginLoad("opted-out", LoadOptions.DEFAULT).getPolicy())
