@@ -215,3 +215,12 @@ These are single simulated runs with `--seed 71 --data-seed 72`, to which the po
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | Misses in the last 10 s | 18% | 6.3% | 5.0% | 2.2% | 0.79% | 0.53% | 0.44% | 0.42% |
 | Cache in use | 1% | 6% | 11% | 24% | 60% | 83% | 96% | 100% |
+
+## Commands of the simulation
+
+`roost bench-cache` replays a [workload](../../docs/workloads.md) on a [simulated fleet](../../docs/simulation.md), and prints the miss ratio beside the lowest possible one. [The journal](cache-policy.md) has results.
+
+```sh
+bin/roost bench-cache --scale rack --cache 210MiB --warm-up 150 --duration 150
+bin/roost bench-cache --scale full --cache 3250MiB --sampled-readers 6 --warm-up 0 --duration 600
+```

@@ -168,3 +168,26 @@ RoaringBitmap/real-roaring-datasets. One run, in µs:
 | OR of all | 503 | 484 | 93 | 115 |
 
 Roost is 6-12x slower on the census pairs, at under 0.3 µs a pair.
+
+## Size bounds of the object format
+
+| Quantity | Largest value | Field width |
+| --- | --- | ---: |
+| Chunks in a page | (32,832 - 8) / (6 + 2) = 4,103 | 16 bits |
+| Container offset | Below 32,832 | 16 bits |
+| Ids in a page | 2,735 full chunks of 12 bytes each: below 2^28 | 32 bits |
+| Pages | 16,384, since any four chunks fit in one | |
+| Directory | 8 + 16 x 16,384 = 262,152 bytes | 32 bits |
+| Index entries of all pages | 6 x 65,536 = 393,216 bytes | |
+| Object | 16,384 x (32,800 + 16) + 32 = 537,657,376 bytes | 32 bits |
+
+A set with one id in every chunk takes 524,704 bytes, 8 per id. Cardinality reaches 2^32, so the
+descriptor holds it in 64 bits.
+
+## Running the tests of the bitmap module
+
+| Task | Command |
+| --- | --- |
+| Replay a random test | `bin/mvn -pl roost-bitmap test -Dtest=NAME -Droost.seed=SEED` |
+| Fuzz for a minute | `JAZZER_FUZZ=1 bin/mvn -pl roost-bitmap test -Dtest='BitmapFuzzTest#METHOD'` |
+| Benchmark | `bin/jmh CountBenchmark ObjectBenchmark BuilderBenchmark` |

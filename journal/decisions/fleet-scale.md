@@ -300,3 +300,23 @@ user-space tunnels, so the network is slow, and its speed differs between runs a
 - After a kill, the echo's p99 rises as much as the checks' does.
 - After all 24 readers were restarted together under the full rate, checks failed for 45 s, and one count failed, which makes
   that run invalid too. Versions that lived through the restart were read 10-25 times.
+
+## 200 readers of 0.3.0
+
+200 readers of 0.3.0 ran `--scale full --workload burst --data-seed 5 --seed 302 --warm-up 380 --duration 540` once, by [these steps](../../docs/workloads.md#separate-machines), without disk caches.
+Each shared a 4-core VM with a driver and a store shard, which allowed 100 GET/s from second 60. The network's user-space tunnels are slow.
+None of 294 million answers was wrong or stale, and RSS peaked at 4,052 of 4,096 MiB. 27 counts failed after the restart began, so the report calls the run invalid.
+
+| Period | Seconds | p99, ms | Echo p99, ms | Misses | Failed checks |
+| --- | --- | ---: | ---: | ---: | ---: |
+| First start | 0-30 | | 44-77 | 53% | **1.8 million** (20%) |
+| Steady | 380-454 | 9.2 | 8.7 | 0.40% | 1 of 22 million |
+| 20 readers paused | 455-470 | 14.3 | 11.0 | 0.67% | 1 |
+| One zone paused | 490-530 | 40.7 | 13.2 | 1.12% | 1 |
+| Its return | 530-540 | 92.2 | 29.1 | 2.69% | 11 |
+| 900,000 checks/s and 300 publishes | 560-620 | 28.3 | 25.2 | 0.56% | 42 |
+| All readers stopped and started | 680-730 | | 140-272 | | **9.2 million** |
+| The next two minutes | 730-850 | | 17-36 | 81% to 2.4% | **7.3 million** |
+| Three minutes after they were ready | 910-920 | 47.6 | 14.4 | 1.23% | 8 |
+
+[An earlier run of 24 readers](fleet-scale.md#24-readers-against-their-targets) also missed the targets for counts (**438 ms** against 250), for p99 after a kill (**85 ms**), and for reads of a republished segment (**1.42x** against 1.2).

@@ -72,3 +72,29 @@ Depth 16 needs 0.9 µs less a pipeline. Two untried changes could each supply mo
   page record, and counts a hit there. A flat array of page addresses would remove one dependent miss.
 
 io_uring was not tried. Most of the kernel's time is TCP and the wake-up, which it would not remove.
+
+## The tables before 0.6.0's last runs
+
+`bin/roost bench valkey --rounds 2 --duration 2` needs `valkey-server` and 8 GiB. It checks three cached operands, in batches of 1,000 (`BITFIELD_RO` on Valkey) or with 2,000 single checks in flight.
+The figures are the servers' CPU time in ns per id on 32 idle cores, and its ratio to Valkey's: medians of three runs, which differed by up to 14%.
+The targets are a tenth of Valkey's, 33 ns in id order, and for HTTP and RESP 1.5 times the native protocol's.
+
+| | Batches, shuffled | Batches, in id order | Single checks |
+| --- | ---: | ---: | ---: |
+| Valkey | 1,839 | 1,028 | 3,026 |
+| One reader, native | **199 (0.11x)** | **45** (0.04x) | 471 (0.15x) |
+| One reader, HTTP | 189 (0.11x) | **88** (0.09x) | |
+| One reader, RESP | 191 (0.10x) | **95** (0.09x) | |
+| Three readers, native | 231 (0.12x) | 57 (0.06x) | |
+| Three readers, HTTP, forwarded | 603 (0.33x) | 163 (0.16x) | |
+| Three readers, RESP, forwarded | 630 (0.35x) | 184 (0.18x) | |
+
+Two [later runs](merged-checks.md) of single checks took 224-274 ns, at **6.7-6.9 times** Valkey's rate against a target of ten.
+
+`roost-bench/scripts/compare_valkey.py` sends `GETBIT` on one 256 MiB bitmap to Roost and Valkey 9.1, over 48 connections. Nine runs of an earlier cache on 8 busy cores, in rates per CPU second:
+
+| Pipeline depth | Roost, thousand/s | Valkey, thousand/s | Target | Median ratio (range) | Runs at the target |
+| ---: | ---: | ---: | ---: | --- | ---: |
+| 1 | 80-89 | 76-86 | 1 | 1.02 (0.98-1.10) | 7 of 9 |
+| 16 | 908-1,018 | 493-520 | 2 | **1.90 (1.81-2.01)** | 1 of 9 |
+| 128 | 2,772-3,920 | 705-825 | 4 | 4.06 (3.73-4.94) | 6 of 9 |

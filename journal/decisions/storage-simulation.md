@@ -67,3 +67,52 @@ Objects are tiny, so multipart uploads are covered only by `PublisherTest`. Each
 at a time, so the group commit is covered by `CatalogTest` and `ConcurrentPublishTest`.
 Readers query too rarely to delay a version switch. Runs with [damaged pointers](pointer-damage.md) have no publisher
 that omits records as f3adcc0 does; `PointerDamageTest` covers that.
+
+## Keys in 0.6.0
+
+| Key | Content | Written |
+| --- | --- | --- |
+| `data/<hash>/<segment>/<version>-<epoch>-<nonce>` | One version's ids | Once; a key is never reused |
+| That key and `.changes` or `.change-blocks` | A [change set](../../docs/format.md#change-sets); only a hint | Once, during the object's upload |
+| `pointers/<segment>` | The latest 8 versions, the epoch, the policy, the [abort filter](../../docs/storage.md#refusals-and-cancellations) and any [gaps](../../docs/storage.md#skipped-version-numbers) | By compare-and-swap (CAS); never deleted |
+| `history/<segment>/versions/<version>` | The record of a version | Before the version is announced; never deleted |
+| `history/<segment>/loads/<SHA-256 of the load id>` | The same record, by load id | When the version leaves the pointer; never deleted |
+| `history/<segment>/starts/<SHA-256 of the load id>` | The start version of a load id that the caller chose, except an addition's | By CAS at the first attempt; never deleted |
+| `history/<segment>/additions/<SHA-256 of the load id>` | A short record of a [combined update](../../docs/storage.md#combined-updates) | By collections; never deleted |
+| `history/<segment>/aborts/<SHA-256>` | The record of a [refusal or cancellation](../../docs/storage.md#refusals-and-cancellations) | Before it is reported; never deleted |
+| `history/<segment>/updates/<version>-<nonce>` | The ids that an update named | Once, during the object's upload |
+| `history/<segment>/retention/first-kept-version` | The version from which those are [kept](../../docs/id-history.md#update-retention) | By CAS, before a collection deletes any |
+| `history/<segment>/ids/first-undeleted-version` | The progress of that deletion | By CAS, after it |
+| `history/<segment>/ids/first-unseen-version` | Its time starts `--expire-after` | By CAS, by the first collection that sees a version |
+| `history/<segment>/ids/<first>-<last>-<pages>-<seed>` | An index from ids to up to 256 versions; only a hint | By collections |
+| `history/<segment>/combined/<first>-<count>` | A block of the [index of load ids](../../docs/storage.md#combined-updates) | Again if it is missing or corrupt |
+| `history/<segment>/combined/first-version` | A marker: the segment has combined versions | Before combined versions |
+| `history/<segment>/combined/keyed-versions` | The versions whose combined load ids have keys | By collections |
+| `history/<segment>/combined/audited-versions` | The versions whose keys were checked 12 hours later | By collections |
+| `settings/<segment>` | A copy of the pointer without its versions | By CAS; never deleted |
+| `catalog/head` | The snapshot's name and a log of recent changes | By CAS |
+| `catalog/tail` | The last changes of a long log; only a hint | After each write of a head with at least 256 changes |
+| `catalog/snapshots/<incarnation>-<epoch>-<nonce>` | Every segment's version and object | Once |
+| `catalog/pending/<time>/<entry>` | Empty; the key is an announcement hint | Once |
+| `catalog/pending/pause` | A random number; asks announcers to wait | By a process that keeps losing the head, then deleted |
+| `catalog/tickets/<segment>` | The last ticket of the segment's advisory lock; only a hint | By CAS |
+| `catalog/ticket-extensions/<segment>` | A slow holder's longer timeout, as a ticket; only a hint | After two lost attempts |
+| `catalog/leaders/<store id>/<segment>` | The writer that takes the segment's updates; only a hint | Twice a second by the leader |
+| `catalog/rebuild-lease` | The incarnation and a random id of the process that rebuilds it; only a hint | Every second during a rebuild, then deleted |
+| `guard/catalog-head` | The [head guard](../../docs/storage.md#the-head-guard) | By CAS; never deleted |
+| `guard/conditions` | Empty; the target of the test of unmet conditions | Once |
+| `guard/conditions-met`, `guard/conditions-met-at-<checksum>` | Empty; the target of the test of a met `If-Match`, and an endpoint that passed | Once for each endpoint |
+| `guard/origin` | Text: a nonce. Its modification time [exposes a restore](../../docs/backup.md#copies-by-other-tools). | Once; with a new nonce if it is lost |
+| `guard/upgraded/<segment>/marker` | Empty; [no version of 0.2.0 lacks a record](../../docs/storage.md#damaged-pointers) | Once, for a segment that 0.2.0 or 0.3.0 last wrote |
+| `guard/version-floor` | Text: the [lowest number for a new version](../../docs/storage.md#skipped-version-numbers), or the id of an unfinished `roost restore` | By each restore or its confirmation |
+| `guard/restore-audit` | Text: that number, and hashes of the segments that the restore left damaged | After it |
+| `guard/origin-times/<nonce>-<address hash or confirmed>` | Text: that time, as a publisher first saw it or `rebuild-catalog` confirmed it | Once for each address; at each confirmation |
+| `gc/<segment>/replaced-by-<version>` | A mark: the collector's time at the start of the retention time | Once, and again if it is invalid |
+| `collectors/clock-log` | The intervals of the store's clock that collectors' monotonic clocks confirmed | By CAS, in each collection |
+| `collectors/retention-seconds/<seconds>` | Empty; a writer's `--retention` | Every 5 minutes; deleted by another writer after an hour |
+| `members/store-id` | Text: the random part of each [store id](../../docs/fleet.md#store-identity), the store's fingerprint, and a CRC32C | By CAS, when either is missing |
+| `members/origin-store-ids/<origin>` | Text: the random parts in use while `guard/origin` has this nonce and time | By each server at its start, and when they change |
+| `members/retired-store-ids/<origin>` | Text: the random parts that a restore has invalidated | By its confirmation, and by servers that ran through it |
+| `members/planner` | Text: the time of the write, with a leading zero to request a renewal, and the [planner](../../docs/fleet.md#placement)'s registration | CAS, when a reader cannot reach the planner |
+| `members/assignment` | The assignment and the segments' rates, gzipped. Only a hint. | Every 15 s under traffic |
+| `members/v1/<host>:<port>-<incarnation>` | Empty; a reader's [registration](../../docs/fleet.md#membership) | Every 5 minutes; deleted after 20 |

@@ -76,3 +76,11 @@ The key also holds a fingerprint of the modification time of `guard/conditions`,
 | The copy keeps modification times, as a disk snapshot or replication does, or was taken under 0.4.0 | The copy has the same id. Before its first reader or writer starts, delete its `members/store-id` and `guard/conditions`. |
 | A server has not read the key yet | It is not ready, and refuses native and HTTP queries and loads. |
 | The store denies a server the key, or its creation | Its id is the fingerprint, which exists from the first publish on. It refuses clients that are bound to the random number. Servers and clients of 0.4.0 ignore a fingerprint. |
+
+## HELLO and older releases
+
+Clients use the second list. The first is for 0.4.0, and is empty if the only id is a fingerprint. A reader of 0.4.0 sends only
+the first. A client that is bound to a fingerprint accepts it, unless one of its ids has another URL hash.
+
+A reader that has not read its ids sends n = 0, and refuses queries unless the store denied it the key. Once it has them, it closes that connection at the next request.
+A reader of release 0.3.0 sends an empty payload, which a client accepts.
