@@ -42,7 +42,7 @@ final class PageImporter {
   CompletableFuture<PageDirectory> loadScanDirectory(SegmentVersion version) {
     return controller.directoryLoader.loadDirectory(
         version,
-        Priority.CHECK,
+        Priority.CHECK, /* probeRate= */ 0,
         loaded -> {
           controller.directoryLoader.retainDirectory(version, loaded.directory());
           loaded.forEachIntactPage((bytes, pageIndex) ->

@@ -130,9 +130,12 @@ final class VersionLifecycle {
       Priority priority,
       Consumer<CachedVersion> onIndexed,
       Consumer<CachedVersion> onOpened) {
+    // One store read of a directory serves all readers, so the fleet's rate applies.
+    CachedVersion newest = index.findNewest(version.segment());
     return directoryLoader.loadDirectory(
         version,
         priority,
+        newest == null ? 0 : Math.max(newest.history.hitRate, newest.history.fleetRate),
         loaded -> {
           boolean isWhole = loaded.object() != null;
           CachedVersion cached =

@@ -24,6 +24,7 @@ import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class CacheFixture implements RangeFetcher {
   int readCount;
   long readBytes;
   CompletableFuture<FetchedRange> lastRead;
+  final List<Double> expectedHitsByRead = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int openBufferCount;
 
@@ -180,6 +182,7 @@ final class CacheFixture implements RangeFetcher {
           new RoostException(ErrorCode.OVERLOADED, "The queue is full"));
     }
     readCount++;
+    expectedHitsByRead.add(expectedHits);
     readBytes += length;
     MemorySegment bytes = MemorySegment.ofArray(objects.get(objectKey)).asSlice(offset, length);
     lastRead =

@@ -1,5 +1,8 @@
 package io.roost.cache;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.SegmentVersion;
@@ -15,6 +18,28 @@ class RateLimitedReadTest {
     int limitedReadCount = countReadsToFillCache(28);
 
     assertThat(limitedReadCount).isLessThan(unlimitedReadCount / 2);
+  }
+
+  /** The store's queue starts reads by their expected hits, and a cold miss has one. */
+  @ParameterizedTest
+  @CsvSource({"100, true", "100, false", "200000, true", "200000, false"})
+  void theFirstReadOfAHotVersionOutranksColdMisses(int cardinality, boolean refusesPrefetch) {
+    var fixture = new CacheFixture(4 << 20, 1 << 20);
+    fixture.refusesPrefetch = refusesPrefetch;
+    SegmentVersion version = fixture.addObject("hot", 1, Arrays.copyOf(ids, cardinality));
+    fixture.assignFleet(1);
+    var _ = fixture.applyRate(version, 50);
+    fixture.runTasks();
+    assertThat(fixture.checkId(version, ids[0])).isTrue();
+    assertThat(fixture.expectedHitsByRead.getFirst()).isGreaterThan(50);
+
+    fixture.expectedHitsByRead.clear();
+    assertThat(fixture.checkId(fixture.copyObject("hot", 2, version), ids[0])).isTrue();
+    assertThat(fixture.expectedHitsByRead.getFirst()).isGreaterThan(50);
+
+    fixture.expectedHitsByRead.clear();
+    assertThat(fixture.checkId(fixture.copyObject("cold", 1, version), ids[0])).isTrue();
+    assertThat(fixture.expectedHitsByRead.getFirst()).isOne();
   }
 
   /** Prefetches are refused, so only misses fill the cache. */

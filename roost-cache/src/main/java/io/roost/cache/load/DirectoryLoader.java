@@ -55,13 +55,14 @@ public final class DirectoryLoader {
     }
   }
 
+  /** It includes the priority, so that a check never waits behind a prefetch. */
+  private record ReadKey(SegmentVersion version, Priority priority) {}
+
   private final PageSource pageSource;
   private final Executor cacheThread;
   private final Cache<SegmentVersion, PageDirectory> directories;
   private final MetadataBudget budget;
-
-  /** The key includes the priority, so that a check never waits behind a prefetch. */
-  private final Map<DirectoryRequest, List<Waiter<?>>> pendingReads = new HashMap<>();
+  private final Map<ReadKey, List<Waiter<?>>> pendingReads = new HashMap<>();
 
   public DirectoryLoader(PageSource pageSource, Executor cacheThread, MetadataBudget budget) {
     this.budget = budget;
@@ -93,17 +94,20 @@ public final class DirectoryLoader {
     updateHeapBytes();
   }
 
-  /** Runs {@code action} on the cache thread. Its argument is valid only during the call. */
+  /**
+   * Runs {@code action} on the cache thread. Its argument is valid only during the call.
+   *
+   * @param probeRate the probes per second that need the directory, which rank its store read
+   */
   public <T> CompletableFuture<T> loadDirectory(
-      SegmentVersion version, Priority priority, Function<LoadedDirectory, T> action) {
+      SegmentVersion version, Priority priority, double probeRate, Function<LoadedDirectory, T> action) {
     PageDirectory directory = findDirectory(version);
     var waiter = new Waiter<>(action, new CompletableFuture<>());
     if (directory != null) {
       budget.setDirectoryReadCount(pendingReads.size());
       waiter.runAction(new LoadedDirectory(directory, null));
     } else {
-      var request = new DirectoryRequest(version, CachedVersion.isReadWhole(version), priority);
-      pendingReads.computeIfAbsent(request, this::readDirectory).add(waiter);
+      pendingReads.computeIfAbsent(new ReadKey(version, priority), key -> readDirectory(key, probeRate)).add(waiter);
       budget.setDirectoryReadCount(pendingReads.size());
     }
     return waiter.result;
@@ -120,14 +124,16 @@ public final class DirectoryLoader {
     }
   }
 
-  private List<Waiter<?>> readDirectory(DirectoryRequest request) {
+  private List<Waiter<?>> readDirectory(ReadKey key, double probeRate) {
+    var request = new DirectoryRequest(key.version, CachedVersion.isReadWhole(key.version), key.priority,
+        key.priority.getDefaultHits() + PageLoader.HORIZON_SECONDS * probeRate);
     List<Waiter<?>> waiters = new ArrayList<>();
     var _ =
         pageSource
             .readDirectory(request)
             .whenCompleteAsync(
                 (range, failure) -> {
-                  pendingReads.remove(request);
+                  pendingReads.remove(key);
                   budget.setDirectoryReadCount(pendingReads.size());
                   if (failure != null) {
                     waiters.forEach(waiter -> waiter.result.completeExceptionally(failure));

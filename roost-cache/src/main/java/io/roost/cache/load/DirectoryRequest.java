@@ -11,8 +11,13 @@ import java.lang.foreign.MemorySegment;
  *
  * @param includesPages whether the read starts at offset 0. The cache verifies those pages itself.
  */
-public record DirectoryRequest(SegmentVersion version, boolean includesPages, Priority priority)
+public record DirectoryRequest(
+    SegmentVersion version, boolean includesPages, Priority priority, double expectedHits)
     implements RangeRequest {
+  public DirectoryRequest(SegmentVersion version, boolean includesPages, Priority priority) {
+    this(version, includesPages, priority, priority.getDefaultHits());
+  }
+
   @Override
   public int getOffset() {
     return includesPages ? 0 : version.object().directoryOffset();

@@ -36,7 +36,7 @@ public final class PageLoader {
   private static final int MAX_PROMPT_READ_TICKS = 2;
 
   /** A read is worth the hits of this period, after which a later read could have replaced it. */
-  private static final int HORIZON_SECONDS = 2;
+  static final int HORIZON_SECONDS = 2;
 
   /** About what the cache thread can verify, convert and copy. */
   private static final double MAX_BYTES_PER_SECOND = 256 << 20;

@@ -11,9 +11,7 @@ public sealed interface RangeRequest permits PageRequest, DirectoryRequest {
   Priority priority();
 
   /** Returns the probes that wait for the range, and those of the next seconds. */
-  default double expectedHits() {
-    return priority().getDefaultHits();
-  }
+  double expectedHits();
 
   int getOffset();
 

@@ -29,6 +29,7 @@ public final class StorePageSource implements PageSource {
         request.getOffset(),
         request.getLength(),
         request.priority(),
+        request.expectedHits(),
         request::parseDirectory);
   }
 }

@@ -25,7 +25,7 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
   private static final int WHOLE_OBJECT_FLAG = 4;
   private static final int ENTRY_LENGTH = 10;
 
-  /** The other flags hold the binary logarithm of the pages' expected hits, or 0 if unknown. */
+  /** The other flags hold the binary logarithm of the range's expected hits, or 0 if unknown. */
   private static final int HITS_SHIFT = 3;
 
   private static final int HITS_BIAS = 16;
@@ -69,13 +69,13 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
               ? Priority.CHECK
               : isDiskFill ? Priority.SCAN : Priority.PREFETCH;
       double expectedHits =
-          hitsField == 0 ? priority.getDefaultHits() : Math.scalb(1.0, hitsField - HITS_BIAS);
+          hitsField == 0 || isDiskFill ? priority.getDefaultHits() : Math.scalb(1.0, hitsField - HITS_BIAS);
       SegmentVersion version = readVersion(input);
       boolean hasPages = input.isReadable();
       RangeRequest range =
           hasPages
               ? new PageRequest(version, readEntries(input), priority, expectedHits)
-              : new DirectoryRequest(version, (flags & WHOLE_OBJECT_FLAG) != 0, priority);
+              : new DirectoryRequest(version, (flags & WHOLE_OBJECT_FLAG) != 0, priority, expectedHits);
       Arguments.checkRange(
           "length",
           range.getLength(),
