@@ -42,7 +42,8 @@ final class PageImporter {
   CompletableFuture<PageDirectory> loadScanDirectory(SegmentVersion version) {
     return controller.directoryLoader.loadDirectory(
         version,
-        Priority.CHECK, /* probeRate= */ 0,
+        Priority.CHECK,
+        /* probeRate= */ 0,
         loaded -> {
           controller.directoryLoader.retainDirectory(version, loaded.directory());
           loaded.forEachIntactPage((bytes, pageIndex) ->

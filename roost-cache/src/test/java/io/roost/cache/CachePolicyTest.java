@@ -1,6 +1,7 @@
 package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.PageDirectory;
 import io.roost.protocol.ErrorCode;
@@ -120,6 +121,24 @@ class CachePolicyTest {
     assertThat(fixture.listCachedKeys(next)).isEqualTo(hotKeys);
     assertThat(fixture.listCachedKeys(other)).isEqualTo(otherKeys);
     assertThat(fixture.readBytes).isLessThanOrEqualTo(next.object().length());
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureANewVersionInAFullCacheIsLoadedBeforeTheSwitch() {
+    fixture = new CacheFixture(16 << 20, 4 << 20);
+    SegmentVersion hot = addObject("hot", 1, 3_000_000);
+    SegmentVersion other = addObject("other", 1, 4_000_000);
+    var _ = fixture.applyRate(hot, 1000);
+    var _ = fixture.applyRate(other, 400);
+    runTicks(50, hot, other);
+    int[] hotKeys = fixture.listCachedKeys(hot);
+    SegmentVersion next = fixture.copyObject("hot", 2, hot);
+    fixture.cache.onNewVersion(next);
+    runTicks(17, hot, other);
+
+    assertThatThrownBy(() -> assertThat(fixture.listCachedKeys(next)).isEqualTo(hotKeys))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

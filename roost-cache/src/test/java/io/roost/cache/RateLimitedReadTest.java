@@ -1,13 +1,13 @@
 package io.roost.cache;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.SegmentVersion;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RateLimitedReadTest {
   private final int[] ids = new SplittableRandom(1).ints(8_000_000, 0, 1 << 29).toArray();

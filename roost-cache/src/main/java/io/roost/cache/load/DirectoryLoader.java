@@ -100,14 +100,19 @@ public final class DirectoryLoader {
    * @param probeRate the probes per second that need the directory, which rank its store read
    */
   public <T> CompletableFuture<T> loadDirectory(
-      SegmentVersion version, Priority priority, double probeRate, Function<LoadedDirectory, T> action) {
+      SegmentVersion version,
+      Priority priority,
+      double probeRate,
+      Function<LoadedDirectory, T> action) {
     PageDirectory directory = findDirectory(version);
     var waiter = new Waiter<>(action, new CompletableFuture<>());
     if (directory != null) {
       budget.setDirectoryReadCount(pendingReads.size());
       waiter.runAction(new LoadedDirectory(directory, null));
     } else {
-      pendingReads.computeIfAbsent(new ReadKey(version, priority), key -> readDirectory(key, probeRate)).add(waiter);
+      pendingReads
+          .computeIfAbsent(new ReadKey(version, priority), key -> readDirectory(key, probeRate))
+          .add(waiter);
       budget.setDirectoryReadCount(pendingReads.size());
     }
     return waiter.result;
@@ -125,8 +130,12 @@ public final class DirectoryLoader {
   }
 
   private List<Waiter<?>> readDirectory(ReadKey key, double probeRate) {
-    var request = new DirectoryRequest(key.version, CachedVersion.isReadWhole(key.version), key.priority,
-        key.priority.getDefaultHits() + PageLoader.HORIZON_SECONDS * probeRate);
+    var request =
+        new DirectoryRequest(
+            key.version,
+            CachedVersion.isReadWhole(key.version),
+            key.priority,
+            key.priority.getDefaultHits() + PageLoader.HORIZON_SECONDS * probeRate);
     List<Waiter<?>> waiters = new ArrayList<>();
     var _ =
         pageSource

@@ -2,6 +2,7 @@ package io.roost.cache.disk;
 
 import static io.roost.cache.disk.DiskFixture.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.roost.bitmap.InvertedIds;
@@ -82,6 +83,24 @@ final class DiskChangeTest {
     assertThat(disk.countMisses(disk.catalog.get("large")))
         .isPositive()
         .isCloseTo(missCount, within(missCount / 50));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureDerivesItsShareFromAChangeOfOverAMillionIds() {
+    disk.publishSegment("large", 5000);
+    disk.startTier(16 * MIB);
+    disk.storeReadBytes.set(0);
+    SegmentVersion next = disk.publishChange("large", RoaringBitmap.bitmapOf(9));
+    List<Block> blocks =
+        IntStream.range(0, 132).mapToObj(j -> new Block(j, j, 8000, 0, 0)).toList();
+    disk.changeSets.compute(next, (_, change) -> new ChangeIndex(change.base(), blocks));
+    disk.followSegment("large");
+
+    assertThat(disk.countMisses(next)).isZero();
+    assertThatThrownBy(
+            () -> assertThat(disk.storeReadBytes).hasValueLessThan(next.object().length() / 2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

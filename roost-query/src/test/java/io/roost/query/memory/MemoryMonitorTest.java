@@ -3,6 +3,7 @@ package io.roost.query.memory;
 import static io.roost.query.memory.MemoryMonitor.MARGIN_BYTES;
 import static io.roost.query.memory.MemoryMonitor.WINDOW_SAMPLE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
@@ -59,12 +60,21 @@ class MemoryMonitorTest {
 
   @Test
   void keepsTheLimitThroughAnAllocationOfFourGibPerSecond() {
-    assertThat(simulateBurstPeakBytes(Runnable::run)).isLessThanOrEqualTo(PLAN.limitBytes());
+    assertThat(simulateBurstPeakBytes(Runnable::run, 1)).isLessThanOrEqualTo(PLAN.limitBytes());
   }
 
   @Test
   void keepsTheLimitWhileTheCacheThreadIsStalled() {
-    assertThat(simulateBurstPeakBytes(_ -> {})).isLessThanOrEqualTo(PLAN.limitBytes());
+    assertThat(simulateBurstPeakBytes(_ -> {}, 1)).isLessThanOrEqualTo(PLAN.limitBytes());
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureKeepsTheLimitWhileTheMonitorGetsNoCpuTime() {
+    long peakBytes = simulateBurstPeakBytes(Runnable::run, 5);
+
+    assertThatThrownBy(() -> assertThat(peakBytes).isLessThanOrEqualTo(PLAN.limitBytes()))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -75,12 +85,13 @@ class MemoryMonitorTest {
   }
 
   /** Returns the highest resident size while 96 MiB are allocated beside a full cache. */
-  private static long simulateBurstPeakBytes(Executor cacheThread) {
+  private static long simulateBurstPeakBytes(Executor cacheThread, int intervalsPerSample) {
     var fullCache =
         new SegmentCache(
             CacheSettings.of(CACHE_BYTES, MIB), createFullArena(), UNUSED_SOURCE, cacheThread);
     var burstMonitor = new MemoryMonitor(PLAN, fullCache);
-    long bytesPerSample = 4096 * MIB * MemoryMonitor.SAMPLE_INTERVAL_NANOS / 1_000_000_000;
+    long bytesPerSample =
+        4096 * MIB * intervalsPerSample * MemoryMonitor.SAMPLE_INTERVAL_NANOS / 1_000_000_000;
     long peakBytes = 0;
     for (long burstBytes = 0; burstBytes <= 96 * MIB; burstBytes += bytesPerSample) {
       long cacheBytes = fullCache.getResidentBytes();

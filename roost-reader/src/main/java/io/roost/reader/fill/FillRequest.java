@@ -69,13 +69,16 @@ record FillRequest(RangeRequest range, boolean mayLoad) {
               ? Priority.CHECK
               : isDiskFill ? Priority.SCAN : Priority.PREFETCH;
       double expectedHits =
-          hitsField == 0 || isDiskFill ? priority.getDefaultHits() : Math.scalb(1.0, hitsField - HITS_BIAS);
+          hitsField == 0 || isDiskFill
+              ? priority.getDefaultHits()
+              : Math.scalb(1.0, hitsField - HITS_BIAS);
       SegmentVersion version = readVersion(input);
       boolean hasPages = input.isReadable();
       RangeRequest range =
           hasPages
               ? new PageRequest(version, readEntries(input), priority, expectedHits)
-              : new DirectoryRequest(version, (flags & WHOLE_OBJECT_FLAG) != 0, priority, expectedHits);
+              : new DirectoryRequest(
+                  version, (flags & WHOLE_OBJECT_FLAG) != 0, priority, expectedHits);
       Arguments.checkRange(
           "length",
           range.getLength(),

@@ -36,7 +36,7 @@ final class FillRequestTest {
             PAGES,
             new FillRequest(new DirectoryRequest(VERSION, true, Priority.SCAN), true),
             new FillRequest(new DirectoryRequest(VERSION, false, Priority.CHECK), false),
-new FillRequest(new DirectoryRequest(VERSION, false, Priority.PREFETCH, 64), true),
+            new FillRequest(new DirectoryRequest(VERSION, false, Priority.PREFETCH, 64), true),
             new FillRequest(new DirectoryRequest(VERSION, true, Priority.CHECK), true))) {
       assertThat(FillRequest.readFrom(encodeRequest(request))).isEqualTo(request);
     }

@@ -1,9 +1,11 @@
 package io.roost.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,18 @@ final class FleetSimulationTest {
     assertThat(recordTimeline(7, overrides))
         .hasSizeGreaterThan(80)
         .isEqualTo(recordTimeline(7, overrides));
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureNoCheckFailsWhileAReaderDrainsIntoACacheThatIsTooSmall() {
+    var overrides =
+        new Scenario.Overrides(2, null, null, null, Fault.Kind.TERMINATE, Fault.Target.ONE);
+    Measurements run = ScenarioRun.runScenario(Scenario.generate(46, overrides), null);
+
+    assertThat(run.steady().failedCount + run.recovered().failedCount).isZero();
+    assertThatThrownBy(() -> assertThat(run.disturbed().failedCount).isZero())
+        .isInstanceOf(AssertionError.class);
   }
 
   private static List<String> recordTimeline(long seed, Scenario.Overrides overrides) {

@@ -2,6 +2,7 @@ package io.roost.storage.admin;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
@@ -174,20 +175,7 @@ class TransitDamageTest extends DamageFixture {
       publisher.addIds("vip", IdSet.of(50), LoadOptions.DEFAULT);
     }
     String key = readPointer().getData().getObjectKey();
-    store.put("original", store.get(key).orElseThrow().content(), WriteCondition.NONE);
-    flipByte(key, 10);
-    ObjectStore staleChecksumStore =
-        new InterceptingObjectStore(store) {
-          @Override
-          protected <T> T intercept(Operation operation, String name, Supplier<T> request) {
-            return request.get();
-          }
-
-          @Override
-          public Optional<ObjectChecksum> readChecksum(String name, StoreRetrier retrier) {
-            return super.readChecksum(name.equals(key) ? "original" : name, retrier);
-          }
-        };
+    ObjectStore staleChecksumStore = damageUnderOldChecksum(key);
     var repairer = new PointerRepairer(staleChecksumStore, environment);
 
     switch (remedy) {
@@ -199,6 +187,20 @@ class TransitDamageTest extends DamageFixture {
     }
 
     assertContent("vip", remedy.equals("recomputation") ? new int[] {12, 50} : new int[] {1});
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailurePointerThatIsDamagedOnDiskUnderItsOldChecksumIsRepaired() {
+    var repairer = new PointerRepairer(damageUnderOldChecksum("pointers/vip"), environment);
+
+    assertThatThrownBy(() ->
+            assertThatCode(() -> repairer.repairPointer("vip", null)).doesNotThrowAnyException())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("damaged in transit");
+    store.delete("pointers/vip");
+    repairer.repairPointer("vip", null);
+    assertContent("vip", 12);
   }
 
   @ParameterizedTest
@@ -241,6 +243,23 @@ class TransitDamageTest extends DamageFixture {
         () -> new PointerRepairer(damaging, environment).repairPointer("vip", null));
 
     assertThat(store.list("")).isEqualTo(before);
+  }
+
+  /** Damages the stored {@code key}, and returns a view in which it keeps its checksum. */
+  private ObjectStore damageUnderOldChecksum(String key) {
+    store.put("original", store.get(key).orElseThrow().content(), WriteCondition.NONE);
+    flipByte(key, 10);
+    return new InterceptingObjectStore(store) {
+      @Override
+      protected <T> T intercept(Operation operation, String name, Supplier<T> request) {
+        return request.get();
+      }
+
+      @Override
+      public Optional<ObjectChecksum> readChecksum(String name, StoreRetrier retrier) {
+        return super.readChecksum(name.equals(key) ? "original" : name, retrier);
+      }
+    };
   }
 
   /** Returns a view whose objects have the checksum of another object, or none. */

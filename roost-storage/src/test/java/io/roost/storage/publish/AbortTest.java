@@ -12,9 +12,11 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,26 @@ class AbortTest extends StorageFixture {
         new Publisher(interceptAll(Operation.GET, ABORT_PREFIX, _ -> throwTimeout()), environment);
 
     assertThat(target.addIds("a", IdSet.of(3), NAMED).version()).isEqualTo(2);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureOtherLoadsReadNoAbortRecordAfterThousandsOfAborts() {
+    IntStream.range(0, 3000).forEach(index -> publisher.cancelLoad("a", "cancelled-" + index));
+    var readCount = new AtomicInteger();
+    ObjectStore counting =
+        interceptAll(
+            Operation.GET,
+            ABORT_PREFIX,
+            request -> {
+              readCount.incrementAndGet();
+              return request.get();
+            });
+
+    assertThat(new Publisher(counting, environment).addIds("a", IdSet.of(3), NAMED).version())
+        .isEqualTo(2);
+    assertThat(readCount).hasValueLessThanOrEqualTo(3);
+    assertThatThrownBy(() -> assertThat(readCount).hasValue(0)).isInstanceOf(AssertionError.class);
   }
 
   @Test

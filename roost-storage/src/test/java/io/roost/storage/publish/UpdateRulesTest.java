@@ -14,6 +14,7 @@ import io.roost.storage.store.WriteCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +184,23 @@ class UpdateRulesTest extends StorageFixture {
     assertFails(
         ErrorCode.SEGMENT_NOT_FOUND, () -> publisher.addIds("a", IdSet.of(4), FROM_VERSION_1));
     assertContent("a", 7);
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureRepeatedDeletionSucceedsBesideAStreamOfAdditions() {
+    var nextId = new AtomicInteger(3);
+    Runnable addition = () -> publisher.addIds("a", IdSet.of(nextId.getAndIncrement()), DEFAULT);
+    for (int attempt = 0; attempt < 10; attempt++) {
+      var stalled = new Publisher(stallFirstPut("pointers/", addition), environment);
+      LoadOptions options = DEFAULT.withStartVersion(publisher.readPointer("a").getVersion());
+      assertFails(
+          ErrorCode.CONFLICT,
+          () -> stalled.publishAfterUpdates("a", options, Load::publishTombstone));
+    }
+
+    assertThatThrownBy(() -> assertThat(publisher.readPointer("a").getData()).isNull())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -50,10 +50,14 @@ class HedgedStoreTest {
     assertThat(requestCount).hasValue(1);
   }
 
+  /** A known issue: a lost response then delays the segment's queued additions for 5 s. */
   @Test
-  void largeWriteIsNotHedged() {
+  void expectedFailureLargeWriteIsHedged() {
     createSlowStore(2).put("key", new byte[2 << 20], WriteCondition.IF_ABSENT);
-    assertThat(requestCount).hasValue(1);
+
+    assertThat(requestCount).hasValueBetween(1, 2);
+    assertThatThrownBy(() -> assertThat(requestCount).hasValue(2))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The first request ends once the hedge has begun, and the hedge after it. */

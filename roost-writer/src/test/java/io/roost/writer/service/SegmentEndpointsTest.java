@@ -2,6 +2,7 @@ package io.roost.writer.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.ObjectKey;
@@ -197,6 +198,20 @@ class SegmentEndpointsTest {
 
     assertThat(sendRequest("POST a/freeze?load_id=x&start_version=1", body).path("code").asString())
         .isEqualTo("conflict");
+  }
+
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureDryRunOfARefusedLoadIdHasTheOutcomeOfTheLoad() {
+    String request = "POST a/freeze?load_id=x&start_version=1";
+    String body = "{\"q\":\"a OR b\"}";
+    sendRequest(request, body);
+    publisher.publishSegment("b", IdSet.of(4));
+    JsonNode preview = sendRequest(request + "&dry_run=true", body);
+
+    assertThat(sendRequest(request, body).path("code").asString()).isEqualTo("segment_not_found");
+    assertThatThrownBy(() -> assertThat(preview.has("code")).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
