@@ -320,3 +320,35 @@ None of 294 million answers was wrong or stale, and RSS peaked at 4,052 of 4,096
 | Three minutes after they were ready | 910-920 | 47.6 | 14.4 | 1.23% | 8 |
 
 [An earlier run of 24 readers](fleet-scale.md#24-readers-against-their-targets) also missed the targets for counts (**438 ms** against 250), for p99 after a kill (**85 ms**), and for reads of a republished segment (**1.42x** against 1.2).
+
+## `local` and `rack` before 0.3.0
+
+The `send` workload through the Java client, on 32 cores, from a cold start after `roost create-aot-cache`. Both builds precede 0.3.0.
+
+```sh
+bin/roost bench --scale local --seed 91 --warm-up 100 --duration 60
+bin/roost bench --scale rack --seed 82 --warm-up 70 --duration 260 --scenario stall:2@120+12 --scenario pause:2@155+10 \
+  --scenario rolling-restart:2@195 --scenario kill:2@255+5 --scenario kill:zone@289+41
+```
+
+| `local`: 8 readers, 100,000 checks/s | Target | Three runs of 6568646 |
+| --- | --- | --- |
+| p50, ms | | 0.18-0.19 |
+| p99, ms; the idle echo has 1.22-1.51 | Half of 0.2.0's 1.32-1.91 | **1.38-1.98** |
+| Misses; the lowest possible is 0.51% | Within 10% of 0.2.0's 0.48% | **0.56-0.57%** |
+| Reader CPU per check, µs | Half of 0.2.0's 40 | **35-37** |
+| Failed checks in the cold start | 0 | **251-598** |
+| Peak RSS, MiB | 512 | 490-494 |
+
+| `rack`: 24 readers, 36,000 checks/s | Target | One run of fb1985b |
+| --- | --- | --- |
+| p99, ms; the idle echo has 0.37 | 1.5x the echo | **2.3** |
+| Reader CPU per check, µs; the echo takes 45 | 1.5x the echo | **190** |
+| Round trips per check | One for 95% | 1.000 |
+| Checks inside their zone | 85% | 85.9% |
+| Busiest reader over the mean | 1.3 | 1.24 |
+| Bytes read of a republished global segment | 1.2x | 1.00x |
+| Two readers stall, pause or die: rise of the share over 10 ms, points | 0.3 | **0.48**, 0.09, **0.31** |
+| Two restart in turn: rise of misses, points | 0.1 | 0.096 |
+| A zone dies: misses in the first 10 s, and after 30 s | 1.5%, 1% | 1.13%, 0.75% |
+| Failed checks in those faults | 0 | 0 |

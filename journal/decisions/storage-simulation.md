@@ -116,3 +116,31 @@ that omits records as f3adcc0 does; `PointerDamageTest` covers that.
 | `members/planner` | Text: the time of the write, with a leading zero to request a renewal, and the [planner](../../docs/fleet.md#placement)'s registration | CAS, when a reader cannot reach the planner |
 | `members/assignment` | The assignment and the segments' rates, gzipped. Only a hint. | Every 15 s under traffic |
 | `members/v1/<host>:<port>-<incarnation>` | Empty; a reader's [registration](../../docs/fleet.md#membership) | Every 5 minutes; deleted after 20 |
+
+## Records of the catalog, the collector and the indexes
+
+These are the formats of 0.6.0, in the notation of [the manual](../../docs/storage.md#metadata-formats).
+
+| Record and magic | Fields |
+| --- | --- |
+| Mark, `RMRK` | key string, `u64` Unix ms, clock id string, `u64` monotonic ns. Marks of 0.4.0 lack the last two. |
+| Clock log, `RCLK` | `[clock id string, u64 monotonic ns at the start, u64 start Unix ms, u64 end Unix ms]` |
+| Head, `RHED` | `u64` incarnation, epoch, `snapshot?` (absent while rebuilding), base sequence, `u64` base digest, `[entry, Unix second]`, generation (only with a guard) |
+| Tail, `RTAL` | `u64` incarnation, base sequence, `u64` base digest, `[entry, Unix second]` |
+| Guard, `RGRD` | generation, `u64` incarnation, sequence, `u64` digest, epoch, `u64` snapshot nonce (0 while rebuilding) |
+| Snapshot block, `RSNP` | `u64` snapshot nonce, index of the first entry, `[entry]` |
+| Hint, `RHNT` | `entry` |
+| Ticket, `RTKT` | version number, timeout in ms |
+| Update marker, `RUPM` | key string, version number |
+| Id index page, `RIDP` | key, `#` and page number as a string, `[gap]` of the offsets of versions without recorded ids, `[gap]` of the ids, and each id's version offset. In a block, a page follows its big-endian 32-bit length and is padded to the longest. |
+| Load index marker, `RLIM` | segment string, a version number before which nothing is combined |
+| Load key range, `RLKR` | key string, first version, end version (exclusive) |
+| Load key audit, `RLKA` | key string, first and end version of the audited and of the pending range, `u64` Unix ms of the latter |
+| Load index block, `RLIB` | key string, `u64` latest Unix ms, `[u64]` in ascending signed order: the first 52 bits of a load id's SHA-256, then the low 12 bits of its version |
+
+- `entry`: segment string, version number, `object?`, `u64` FNV-1a of the pointer's ETag.
+- `snapshot`: epoch, `u64` nonce, last sequence number covered, entry count.
+
+A snapshot is a series of blocks of up to 512 entries in name order, each preceded by its `u32` length. A hint is
+stored in its key as unpadded base64url, with a slash after every 128 characters. The digest starts at 0, and each
+change updates it to `rotl(digest, 31) * 0x9E3779B97F4A7C15 + ETag hash`.
