@@ -4,8 +4,10 @@ import io.roost.cache.CacheSettings.Feature;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
 import io.roost.cache.index.VersionIndex;
+import io.roost.cache.load.LocalDisk;
 import io.roost.cache.load.Prefetcher;
 import io.roost.cache.policy.EvictionQueue;
+import io.roost.protocol.placement.CacheSample;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.protocol.placement.LocalAssignment.SegmentRoles;
@@ -73,6 +75,12 @@ final class FleetUpdates {
       }
     }
     versions.prefetcher.startReads();
+  }
+
+  /** The planner limits copies by the misses that they cause, and a disk makes those cheap. */
+  CacheSample drainSample() {
+    int discount = controller.disk.equals(LocalDisk.NONE) ? 1 : DISK_READS_PER_STORE_READ;
+    return controller.counter.drainSample(controller.queue.getMarginalHitRate() / discount);
   }
 
   /** Measures {@code segment}, or all segments if it is null. */

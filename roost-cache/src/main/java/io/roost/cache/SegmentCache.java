@@ -304,8 +304,7 @@ public final class SegmentCache {
   }
 
   public CompletableFuture<CacheSample> drainSample() {
-    return CompletableFuture.supplyAsync(
-        () -> controller.counter.drainSample(controller.queue.getMarginalHitRate()), cacheThread);
+    return CompletableFuture.supplyAsync(fleetUpdates::drainSample, cacheThread);
   }
 
   /** Sets how the probes of a segment are spread over its ids. */

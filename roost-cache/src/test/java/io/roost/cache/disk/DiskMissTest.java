@@ -94,6 +94,21 @@ final class DiskMissTest {
     assertThat(progress.missingIncomingRate()).isCloseTo(1000, withinPercentage(1));
   }
 
+  @Test
+  void reportsThatAFullCacheLosesLittleByEvictingWhatTheDiskAnswers() throws InterruptedException {
+    SegmentVersion larger = disk.publishSegment("larger", 24_000);
+    SegmentCache cache = startCache(40 * MIB);
+    var _ = cache.applyRates(List.of(new SegmentRate("larger", 1000, 1000, 100)), _ -> larger);
+
+    float marginalHitRate = 0;
+    while (marginalHitRate < 1e-20) {
+      cache.runMaintenance();
+      marginalHitRate = runUntilDone(cache.drainSample()).marginalHitRate();
+    }
+
+    assertThat(marginalHitRate).isLessThan(1000f / larger.object().length() / 10);
+  }
+
   private SegmentCache startCache(long diskBytes) {
     disk.startTier(diskBytes);
     disk.storeReadCount.set(0);
