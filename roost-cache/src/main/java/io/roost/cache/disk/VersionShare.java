@@ -126,7 +126,8 @@ final class VersionShare {
 
   /** Returns the role for which the positions of a block or a run are kept. */
   Role getRoleOfPositions(long firstPosition, long lastPosition) {
-    return firstPosition < BlockRun.DIRECTORY_POSITION
+    boolean isKeptWhole = isSmall() && !isDivisible();
+    return firstPosition < BlockRun.DIRECTORY_POSITION && !isKeptWhole
         ? getRole(BlockRun.getKey(firstPosition), BlockRun.getKey(lastPosition))
         : getDirectoryRole();
   }

@@ -288,16 +288,29 @@ final class DiskFillTest {
   }
 
   @Test
-  void aFullDiskCanRestoreASmallObjectOnceItHasManyChecks() {
-    SegmentVersion version = publishTenant(400).getFirst();
+  void aFullDiskCanRestoreSmallObjectsOnceTheyHaveManyChecks() {
+    List<SegmentVersion> versions = publishTenant(400).subList(0, 40);
     disk.startTier(12 * MIB);
     IntStream.range(0, 5).forEach(_ -> disk.runNextSweep());
-    assertThat(disk.tier.holdsKeys(version, 0, Character.MAX_VALUE)).isFalse();
+    assertThat(versions).noneMatch(version -> disk.tier.holdsKeys(version, 0, Character.MAX_VALUE));
 
-    disk.setRate(version.segment(), 100);
+    versions.forEach(version -> disk.setRate(version.segment(), 100));
     disk.runNextSweep();
 
-    assertThat(disk.countMisses(version)).isZero();
+    assertThat(versions).allMatch(version -> disk.countMisses(version) == 0);
+  }
+
+  @Test
+  void dataThatCanDisplaceLittleLeavesTheReserveFree() {
+    disk.openTier(8 * MIB);
+    DiskIndex index = disk.filler.store.index;
+    int capacity = disk.filler.store.getCapacityBlocks();
+    index.addRuns(new ObjectId(1, 1), List.of(new BlockRun(1, 0, 9, 0, 1, /* rank= */ 1)));
+    index.addRuns(new ObjectId(2, 2), List.of(new BlockRun(2, 0, 9, 1, capacity - 30, 200)));
+
+    assertThat(disk.filler.plan.space.freeBlocks(10, 200)).isFalse();
+    assertThat(disk.filler.plan.space.freeBlocks(10, 203)).isTrue();
+    assertThat(index.getObjectCount()).isEqualTo(2);
   }
 
   /** Publishes objects of 64 KiB whose ids span four readers. */
