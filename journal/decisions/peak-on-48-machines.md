@@ -140,6 +140,17 @@ The survivors take the load at once, but their misses keep rising. Refused check
 It collapsed in the same way, with 41% failed in the 45 s and the 25 s after them. The disks still had a backlog of 23,000 objects each, so that guess is weakened but not excluded.
 In that collapse, 25% of the allocation was the admission and routing of missed checks, 18% the fill plan's sweep and 12% the resolving of versions.
 
+## Run 3
+
+Since run 2, the collector no longer runs back to back in a heap that is over 70% full, the disk fill yields to the event loops, a standby keeps its copies through a handover, and a full disk
+no longer reloads what new versions displace. These fixes are shown only with at most 9 readers and 200,000 segments on shared cores. One machine cannot answer these:
+
+1. With a million segments and 48 readers, does the loss of a zone at the full rate still fail checks, and how soon is p99 back?
+2. How long do checks fail after a restart of all readers that share no cores, begun from a healthy fleet?
+
+It is one run, made only if the local runs no longer collapse. The 48 machines for drivers and shards keep their 4 cores, because in run 2's burst the median one had 1.2 idle and a quarter had under 1.
+So do the metadata shards their 6, of which the load used 4.0-4.7. The publishers get 4 instead of 6, and the monitor 2: 416 cores in all.
+
 ## What stands between Roost and twice the limit
 
 | Gap | Measurement | Next step, untried |
