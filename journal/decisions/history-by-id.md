@@ -38,6 +38,9 @@ A list of 100,100 versions, each an addition of 350 ids, in the test store at 20
 I expected the store's latency to dominate. On two cores it is the S3 SDK in a cold JVM: `roost policy` alone takes 1.5 s. So 64 reads in flight cost little, and they leave a writer's connections to its loads.
 One collection indexed the whole list in 117 s, with 256 in flight. The index has 97 MB, 2.8 bytes an id. Expiry deleted the ids of 5,288 versions in its 30 s, which is 16 collections for a day of a version a second.
 
+The command now sends its GETs without the SDK, as readers do. For ids in 500-560 of 100,100 versions, that took it from 6.5, 6.1 and 5.9 s to **3.8, 3.9 and 3.6 s**,
+alternating on two cores that it shared only with the store. The list was generated again, with ids below 65,536.
+
 ## Which load named the id
 
 A hot list combines hundreds of loads in a version, and recorded only their net effect. That names no load, hides a removal that an addition followed, and hides a superseded event, which is just what a complaint is about.

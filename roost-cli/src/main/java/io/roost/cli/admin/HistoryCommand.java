@@ -5,6 +5,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +28,15 @@ final class HistoryCommand extends AdminCommand {
       description =
           "Show only the updates that named this id, and the versions that are no updates.")
   @Nullable String id;
+
+  /** In a new JVM, the SDK's CPU time for thousands of small reads exceeds the store's latency. */
+  @Override
+  protected ObjectStore openStore() {
+    return storeOptions
+        .getLocation()
+        .openForPolling(
+            StoreLocation.DEFAULT_MAX_CONNECTIONS, StoreLocation.DEFAULT_REQUEST_TIMEOUT);
+  }
 
   @Override
   protected int executeCommand(ObjectStore store) {
