@@ -60,10 +60,10 @@ final class DerivingPageSource implements PageSource {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
+  public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     CompletableFuture<Change> pending = changes.get(request.version());
-    if (pending == null) {
-      return source.readPages(request);
+    if (pending == null || !(request instanceof PageRequest pages)) {
+      return source.readRange(request);
     }
     var result = new CompletableFuture<FetchedRange>();
     var _ =
@@ -74,7 +74,7 @@ final class DerivingPageSource implements PageSource {
               lastRange = closed;
               var _ =
                   previous.thenRunAsync(
-                      () -> answerRequest(request, change, result, closed), cacheThread);
+                      () -> answerRequest(pages, change, result, closed), cacheThread);
             },
             cacheThread);
     return result;
@@ -93,7 +93,7 @@ final class DerivingPageSource implements PageSource {
       if (!isAnswered) {
         closed.complete(null);
         if (!result.isDone()) {
-          RangeFutures.forwardResult(source.readPages(request), result);
+          RangeFutures.forwardResult(source.readRange(request), result);
         }
       }
     }
@@ -116,11 +116,6 @@ final class DerivingPageSource implements PageSource {
       }
     }
     return range;
-  }
-
-  @Override
-  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-    return source.readDirectory(request);
   }
 
   @Override

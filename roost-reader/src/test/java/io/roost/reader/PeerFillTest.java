@@ -107,7 +107,7 @@ final class PeerFillTest {
         } else {
           fills
               .getPageSource()
-              .readDirectory(new DirectoryRequest(version, true, Priority.CHECK))
+              .readRange(new DirectoryRequest(version, true, Priority.CHECK))
               .join()
               .close();
         }
@@ -192,7 +192,7 @@ final class PeerFillTest {
         CompletableFuture.allOf(
                 fills.stream()
                     .map(fill ->
-                        fill.getPageSource().readDirectory(request).thenAccept(FetchedRange::close))
+                        fill.getPageSource().readRange(request).thenAccept(FetchedRange::close))
                     .toArray(CompletableFuture<?>[]::new))
             .join();
         return sumStatistic(fills, FillStatistics::failureCount) == initialFailureCount

@@ -181,12 +181,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
   public PageSource wrapSource(PageSource fallback, boolean writesThrough) {
     return new PageSource() {
       @Override
-      public CompletableFuture<FetchedRange> readPages(PageRequest request) {
-        return readBytes(request, CompletableFuture.allOf(), () -> readFallback(request));
-      }
-
-      @Override
-      public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
+      public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
         return readBytes(request, CompletableFuture.allOf(), () -> readFallback(request));
       }
 

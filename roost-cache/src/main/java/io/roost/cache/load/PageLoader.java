@@ -179,7 +179,7 @@ public final class PageLoader {
       entries.add(getEntry(table, entry));
     }
     var request = new PageRequest(version.version, entries, priority, expectedHits);
-    var fetch = new Fetch(request, pages, clock.getTick(), pageSource.readPages(request));
+    var fetch = new Fetch(request, pages, clock.getTick(), pageSource.readRange(request));
     version.pendingReadCount++;
     for (CachedPage page : pages) {
       page.pendingReadCount++;

@@ -28,16 +28,11 @@ public record PageRequest(
     return pages.getLast().offset() + pages.getLast().length() - getOffset();
   }
 
-  /** Throws a {@code CorruptDataException} unless {@code bytes} are the requested pages. */
-  public void verifyPages(MemorySegment bytes) {
+  @Override
+  public void verifyBytes(MemorySegment bytes) {
     for (PageEntry page : pages) {
       Page.verify(bytes, (long) page.offset() - getOffset(), page.length(), page.checksum());
     }
-  }
-
-  @Override
-  public void verifyBytes(MemorySegment bytes) {
-    verifyPages(bytes);
   }
 
   @Override

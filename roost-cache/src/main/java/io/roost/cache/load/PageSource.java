@@ -10,11 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * them. It fails as one of {@link RangeFetcher#fetch} does. Cancelling it drops the request.
  */
 public interface PageSource {
-  /** Returns bytes that {@link PageRequest#verifyPages} accepts. */
-  CompletableFuture<FetchedRange> readPages(PageRequest request);
-
-  /** Returns bytes that {@link DirectoryRequest#parseDirectory} accepts. */
-  CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request);
+  /** Returns verified bytes, except for the pages of a {@link DirectoryRequest}. */
+  CompletableFuture<FetchedRange> readRange(RangeRequest request);
 
   /** Returns whether a read of {@code request} is expected to need only a local disk. */
   default boolean isOnDisk(RangeRequest request) {
@@ -24,13 +21,5 @@ public interface PageSource {
   /** Returns the disk that this source reads first. */
   default LocalDisk getDisk() {
     return LocalDisk.NONE;
-  }
-
-  /** Calls the method for the request's type. */
-  default CompletableFuture<FetchedRange> readRange(RangeRequest request) {
-    return switch (request) {
-      case PageRequest pages -> readPages(pages);
-      case DirectoryRequest directory -> readDirectory(directory);
-    };
   }
 }

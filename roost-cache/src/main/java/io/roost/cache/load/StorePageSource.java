@@ -12,24 +12,13 @@ public final class StorePageSource implements PageSource {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
+  public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     return fetcher.fetch(
         request.version().getObjectKey(),
         request.getOffset(),
         request.getLength(),
         request.priority(),
         request.expectedHits(),
-        request::verifyPages);
-  }
-
-  @Override
-  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-    return fetcher.fetch(
-        request.version().getObjectKey(),
-        request.getOffset(),
-        request.getLength(),
-        request.priority(),
-        request.expectedHits(),
-        request::parseDirectory);
+        request instanceof DirectoryRequest directory ? directory::parseDirectory : request::verifyBytes);
   }
 }

@@ -58,16 +58,6 @@ public final class PeerPageSource implements PageSource {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
-    return readRange(request);
-  }
-
-  @Override
-  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-    return readRange(request);
-  }
-
-  @Override
   public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     List<Transfer> transfers = planTransfers(request, true);
     SharedStoreReads.Read read =

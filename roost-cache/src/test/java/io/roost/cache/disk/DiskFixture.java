@@ -291,16 +291,6 @@ final class DiskFixture implements PageSource, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
-    return readRange(request);
-  }
-
-  @Override
-  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-    return readRange(request);
-  }
-
-  @Override
   public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
     if (isStalled.test(request)) {
       return new CompletableFuture<>();

@@ -30,7 +30,7 @@ final class WriteThroughTest {
     SegmentVersion version = disk.publishSegment("small", 64);
 
     var request = new DirectoryRequest(version, true, Priority.CHECK);
-    disk.tier.wrapSource(disk, true).readDirectory(request).join().close();
+    disk.tier.wrapSource(disk, true).readRange(request).join().close();
     disk.runNextSweep();
 
     assertThat(disk.storeReadCount).hasValue(1);

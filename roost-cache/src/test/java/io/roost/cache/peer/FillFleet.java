@@ -169,13 +169,8 @@ final class FillFleet {
           new FillServer(
               new PageSource() {
                 @Override
-                public CompletableFuture<FetchedRange> readPages(PageRequest request) {
-                  return store.readPages(request);
-                }
-
-                @Override
-                public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
-                  return store.readDirectory(request);
+                public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+return store.readRange(request);
                 }
 
                 @Override

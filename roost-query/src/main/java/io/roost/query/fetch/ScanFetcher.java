@@ -29,7 +29,7 @@ public interface ScanFetcher {
         request.getOffset(),
         request.getLength(),
         bufferRequest,
-        request::verifyPages);
+        request::verifyBytes);
   }
 
   /** Returns a fetcher that asks {@code tier} for whole pages before it asks this one. */

@@ -47,7 +47,14 @@ final class SimulatedPageSource implements PageSource {
   }
 
   @Override
-  public CompletableFuture<FetchedRange> readPages(PageRequest request) {
+  public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+    return switch (request) {
+      case PageRequest pages -> readPages(pages);
+      case DirectoryRequest directory -> readDirectory(directory);
+    };
+  }
+
+  private CompletableFuture<FetchedRange> readPages(PageRequest request) {
     int firstKey = request.pages().getFirst().firstKey();
     SegmentVersion version = request.version();
     return readRange(
@@ -56,8 +63,7 @@ final class SimulatedPageSource implements PageSource {
         cache -> cache.hasPage(version, firstKey));
   }
 
-  @Override
-  public CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
+  private CompletableFuture<FetchedRange> readDirectory(DirectoryRequest request) {
     SegmentVersion version = request.version();
     int firstKey = version.object().firstKey();
     return readRange(
