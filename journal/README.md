@@ -81,6 +81,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Executing a billion-id scan in a small reader](decisions/scan-execution.md)
 - [Runs with one owner per partition](decisions/single-owner-runs.md)
 - [Filling disks with 200,000 small objects](decisions/small-objects.md)
+- [Why a full disk kept writing](decisions/full-disk.md)
 - [The Java client splits a batch by replica](decisions/split-batches.md)
 - [One reader's store reads hang](decisions/stalled-store-reads.md)
 - [Simulating the storage protocols](decisions/storage-simulation.md)

@@ -110,29 +110,32 @@ final class BlockTable {
    */
   FreeRange findFreeRange(int count, int capacity) {
     int endBlock = Math.min(getEndBlock(), capacity);
-    var best = new FreeRange(0, 0);
-    for (int i = 0; i < MAX_SEARCHED_RANGES && usedCount < endBlock; i++) {
+    int bestStart = 0;
+    int bestCount = 0;
+    for (int i = 0; i < MAX_SEARCHED_RANGES && usedCount < endBlock && bestCount < count; i++) {
       int start = usedBlocks.nextClearBit(searchStart);
       if (start >= endBlock) {
         searchStart = 0;
         continue;
       }
-      FreeRange range = measureRange(start, count, capacity);
-      searchStart = start + range.blockCount;
-      if (range.blockCount == count) {
-        return range;
+      int freeCount = countFreeBlocks(start, count, capacity);
+      searchStart = start + freeCount;
+      if (freeCount > bestCount) {
+        bestStart = start;
+        bestCount = freeCount;
       }
-      best = range.blockCount > best.blockCount ? range : best;
     }
-    return endBlock < capacity ? measureRange(endBlock, count, capacity) : best;
+    return bestCount < count && endBlock < capacity
+        ? new FreeRange(endBlock, countFreeBlocks(endBlock, count, capacity))
+        : new FreeRange(bestStart, bestCount);
   }
 
-  private FreeRange measureRange(int start, int count, int capacity) {
+  private int countFreeBlocks(int start, int count, int capacity) {
     int limit = Math.min(Math.min(start + count, capacity), BlockFiles.getStripeEnd(start));
     int end = start;
     while (end < limit && !usedBlocks.get(end)) {
       end++;
     }
-    return new FreeRange(start, end - start);
+    return end - start;
   }
 }

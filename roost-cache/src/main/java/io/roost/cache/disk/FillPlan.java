@@ -337,7 +337,9 @@ final class FillPlan {
     for (DiskObject object : objects) {
       stored = object.objectHash == share.id.objectHash() ? object : stored;
       object.setSweepNumber(index.sweepNumber);
-      index.rankRuns(object, share, store.isSpaceScarce());
+      if (!object.isRetiring()) {
+        index.rankRuns(object, share, store.isSpaceScarce());
+      }
     }
     Role role = share.findIncompleteRole(stored);
     if (objects.size() > (stored == null ? 0 : 1) && (role == Role.NONE || share.isSmall())) {
