@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the misses on a version whose derivation has not reached their pages, by deriving those at
  * once. A request that names a new version would otherwise read the store for every page that it
- * touches. {@link #readPages} and the package's methods are confined to the cache thread.
+ * touches. {@link #readRange} and the package's methods are confined to the cache thread.
  */
 final class DerivingPageSource implements PageSource {
   /**
