@@ -40,19 +40,33 @@ The rows are the means of minutes 3-7 of one run each, on a busy VM. The counts 
 
 | Change | Result |
 | --- | --- |
-AIOROW
+| One `io_submit` for the writes of a flush | The 9,900 writes in the minute after two of six readers left took 93, 174 and 115 ms of CPU time instead of 426, 416 and 326, and 0.3-0.6 s instead of 1.1-1.2 (alternating runs). Kept. It is in the last two rows above. |
 | Dividing large objects by role too | 1% more useful bytes, and their pages can then not be sent to a standby. Rejected. |
 | A pause of 10 ms between the fill's steps, so that completions share wake-ups | Three readers on two cores, one run each: the thread that builds replies woke 0.6 times a request instead of 1.4, but no thread's CPU time fell, and the fill was slower. Rejected. |
 | Loading a missed segment next | Not built. A missed small object is already written through, and a new or doubled rate queues its segment. After two of six readers left, the model's missing hits stayed at 3%, all of them in segments without a rate. |
 
-Three readers with 8,000 segments, disks of 1.35 times their replicas and five versions a second wrote 0.8-0.9 MB/s, where the limit is at most 1.5. That is one run, with no older build beside it.
+## The whole `peak-local`
 
-What remains: sweeps make nearly all of the model's allocation, at 500 bytes a segment. A fifth of the disk is padding, directories and foreign ids. The timer of store reads wakes every 5 ms while any is in flight.
+One run of each build, with different seeds and schedules. 3d71b9d1 also has other collector options and a paced fill, so only the counts belong to these changes.
+
+| Per second, after the first fill | 6f2a82e1 | 3d71b9d1 |
+| --- | ---: | ---: |
+| MB written at 20 versions (limit: at most 4) | 19-26 | 2-3 |
+| MB written at 50 versions (at most 10) | 29-66 | 11-22 beside the last standby copies, and 42-66 for 20 s |
+| Store reads for checks at 50 versions | 2-4 | 5-7, for a cause that I did not find |
+
+In those 20 s all readers also prefetched and evicted memory pages at once, so the placement may have changed. They hold the run's worst p99 without a fault, 25 ms.
+
+What remains:
+
+- **Sweeps** make nearly all of the model's allocation, at 500 bytes a segment, and a third of a reader's after a zone's loss. Two thirds of that is listing the catalog, also for segments without a role.
+- **A small standby copy costs up to 1 ms of CPU time** over both readers, if the fill's four threads did nothing else in that run. It passes between threads eight times.
+- A fifth of the disk is padding, directories and foreign ids. The timer of store reads wakes every 5 ms while any is in flight.
 
 ## The model test
 
 `DiskModelTest` runs random publishes, change sets, reused version numbers, placements, power losses that mix old and new sectors, and reads that wait while their blocks are reused.
-About 500 sequences gave no wrong answer. Without the block's checksum, its object hash, or the nonce and directory checksum in that hash, 4, 6 and 6 of 6 sequences fail.
+Over 300 sequences gave no wrong answer. Without the block's checksum, its object hash, or the nonce and directory checksum in that hash, 4, 6 and 6 of 6 sequences fail.
 It found one fault: a small object that had lost only its directory counted as complete, so its loads into memory never used the disk again.
 
 ## Not merged

@@ -4,7 +4,6 @@ import io.roost.bitmap.InvertedIds;
 import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.VersionIndex;
-import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;

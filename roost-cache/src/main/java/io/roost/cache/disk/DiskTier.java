@@ -3,7 +3,6 @@ package io.roost.cache.disk;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.LocalDisk;
-import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;

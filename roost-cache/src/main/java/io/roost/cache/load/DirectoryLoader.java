@@ -139,7 +139,7 @@ public final class DirectoryLoader {
     List<Waiter<?>> waiters = new ArrayList<>();
     var _ =
         pageSource
-.readRange(request)
+            .readRange(request)
             .whenCompleteAsync(
                 (range, failure) -> {
                   pendingReads.remove(key);

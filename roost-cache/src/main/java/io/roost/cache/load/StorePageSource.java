@@ -19,6 +19,8 @@ public final class StorePageSource implements PageSource {
         request.getLength(),
         request.priority(),
         request.expectedHits(),
-        request instanceof DirectoryRequest directory ? directory::parseDirectory : request::verifyBytes);
+        request instanceof DirectoryRequest directory
+            ? directory::parseDirectory
+            : request::verifyBytes);
   }
 }

@@ -2,7 +2,6 @@ package io.roost.cache.peer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.roost.cache.load.DirectoryRequest;
 import io.roost.cache.load.PageEntry;
 import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.PageSource;

@@ -170,7 +170,7 @@ final class FillFleet {
               new PageSource() {
                 @Override
                 public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
-return store.readRange(request);
+                  return store.readRange(request);
                 }
 
                 @Override
