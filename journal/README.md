@@ -71,6 +71,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [A reader's heap under the peak workload](decisions/reader-heap-at-peak.md)
 - [A reader's memory cap and overload](decisions/reader-memory.md)
 - [Health checks in a store outage](decisions/readiness-in-outage.md)
+- [The benchmarks of 0.6.0 beside 0.5.0 and the first version](decisions/release-benchmarks.md)
 - [Replacing a hot segment](decisions/replacing-a-hot-segment.md)
 - [RESP errors and partial replies that look like answers](decisions/resp-errors-and-partial-replies.md)
 - [GETBIT per server core](decisions/resp-throughput.md)
