@@ -113,3 +113,18 @@ The details behind the limits in docs/loading.md.
 
 - A line of one id may have 64 KiB, as may the first line of a CSV. A CSV row may have 4 MiB.
 - A zstd window may have 128 MiB, which excludes `zstd --long=28` and above. Such parts are read one at a time.
+
+## All inputs
+
+| `ARGUMENTS` and input | Seconds | Peak RSS, MiB |
+| --- | --- | ---: |
+| `roaring`: 2 billion ids | 2.76-3.22 | 366 |
+| `text`: 200 million ids | 4.99-5.35 | 1,268 |
+| `text --parts 32`: 200 million ids | 4.39-4.86 | 1,204 |
+| `text --parts 32 --codec gzip`: 200 million ids | 6.23-6.67 | 1,188 |
+| `parquet`: 200 million ids, snappy | 4.55-5.63 | 1,276 |
+| `parquet --parts 32`: 200 million ids, snappy | 5.41-5.80 | 1,321 |
+| `csv`: 50 million rows, 3 columns | 5.72-6.28 | 648 |
+| `csv --parts 32 --size 100000000`: 100 million rows, 3 columns | 4.39-4.97 | 1,265 |
+| `text --size 1`: one id | 1.96-1.98 | 133 |
+| `segments --runs 1`: `publish-all` of 40,000 new segments | 115-137 | 1,699 |
