@@ -43,8 +43,10 @@ class BlockFiles {
   /** Keeps a descriptor's number from being closed and reused during an asynchronous read. */
   private final ReentrantReadWriteLock descriptorLock = new ReentrantReadWriteLock();
 
-  /** Null unless the files are open and the platform allows it. */
+  /** Created for the first batch of several writes, because closing it blocks in the kernel. */
   private @Nullable AsyncIo asyncWrites;
+
+  private boolean shouldCreateAsyncWrites;
 
   static int getStripeEnd(int block) {
     return (block / STRIPE_BLOCKS + 1) * STRIPE_BLOCKS;
@@ -56,7 +58,7 @@ class BlockFiles {
       FileChannel channel = directory.openFile(name, CREATE, READ, WRITE, DIRECT);
       files.add(new OpenFile(channel, AsyncIo.openFile(directory.getPath().resolve(name))));
     }
-    asyncWrites = AsyncIo.tryCreate(() -> {});
+    shouldCreateAsyncWrites = true;
   }
 
   /** Waits for the asynchronous reads in flight. The directory closes the channels. */
@@ -107,6 +109,10 @@ class BlockFiles {
   }
 
   private long writeTogether(List<Transfer> writes) {
+    if (shouldCreateAsyncWrites && writes.size() > 1) {
+      shouldCreateAsyncWrites = false;
+      asyncWrites = AsyncIo.tryCreate(() -> {});
+    }
     try {
       return asyncWrites == null ? 0 : runTransfers(writes, /* isWrite= */ true, asyncWrites);
     } catch (IOException _) {
