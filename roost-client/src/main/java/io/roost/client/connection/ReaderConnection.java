@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * stays pending until that response, which is the sample that reveals a slow reader.
  *
  * <p>A connection that receives nothing for half the read idle timeout sends a ping. The reader is
- * unresponsive if nothing arrives in the other half either.
+ * unresponsive if nothing arrives in the other half either, and no other connection has had a
+ * response in that time.
  */
 final class ReaderConnection {
   private static final long RECONNECT_NANOS = 5_000_000_000L;
@@ -210,6 +211,7 @@ final class ReaderConnection {
     }
     Call<?> call = pendingCalls.find(requestId);
     if (call != null) {
+      endpoint.recordResponse(idleStartNanos);
       handleResponse(call, input, frameOffset);
       // A failed write fails every pending call, so call must have ended before it.
       sendHeldChecks();
@@ -400,7 +402,12 @@ final class ReaderConnection {
     } else if (nowNanos - nextReportNanos >= 0) {
       // The timer also fires for other connections.
       nextReportNanos = nowNanos + idleNanos / 4;
-      endpoint.markUnresponsive();
+      // A busy reader serves its connections in turns.
+      if (!endpoint.hasRespondedSince(nowNanos - 2 * getPingIntervalNanos())) {
+        endpoint.markUnresponsive();
+      } else if (idleNanos < FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS) {
+        return;
+      }
       // Repeating a count elsewhere can read gigabytes, so it has the longest timeout.
       pendingCalls.reportUnresponsive(idleNanos >= FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS / 2);
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,14 @@ public final class ReaderEndpoint implements Endpoint {
   /** An estimate, since threads may race. */
   private int usedConnectionCount;
 
-  /** Exactly one probe is in flight or scheduled while it says unresponsive, until retirement. */
   private final FailureDetector failureDetector;
+
+  /** Whether a probe is in flight or scheduled, as one is while the reader is unresponsive. */
+  private final AtomicBoolean isProbing = new AtomicBoolean();
+
+  /** The instant of the last response to a call, on any connection. */
+  private volatile long responseNanos =
+      System.nanoTime() - FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS;
 
   volatile boolean acceptsParts;
   private volatile boolean isRetired;
@@ -102,7 +109,7 @@ public final class ReaderEndpoint implements Endpoint {
     return call;
   }
 
-  /** Returns false from a connection failure or read idle timeout until a probe is answered. */
+  /** Returns false from a connection failure or read idle timeout until the next response. */
   public boolean isResponsive() {
     return failureDetector.isResponsive();
   }
@@ -172,9 +179,24 @@ public final class ReaderEndpoint implements Endpoint {
   }
 
   void markUnresponsive() {
-    if (failureDetector.setResponsive(false)) {
+    failureDetector.setResponsive(false);
+    if (isProbing.compareAndSet(false, true)) {
       sendProbe(0);
     }
+  }
+
+  /** Any response ends the bypass, because a probe waits behind the backlog of a slow reader. */
+  void recordResponse(long nowNanos) {
+    if (responseNanos != nowNanos) {
+      responseNanos = nowNanos;
+    }
+    if (!failureDetector.isResponsive()) {
+      failureDetector.setResponsive(true);
+    }
+  }
+
+  boolean hasRespondedSince(long startNanos) {
+    return responseNanos - startNanos > 0;
   }
 
   boolean isRetired() {
@@ -200,6 +222,7 @@ public final class ReaderEndpoint implements Endpoint {
             .start(Requests.PING, createUnlimitedContext())
             .whenComplete((reply, failure) -> {
               if (failure == null) {
+                isProbing.set(false);
                 failureDetector.setResponsive(true);
               } else {
                 var unusedTimer = scheduler.schedule(() -> sendProbe(failureCount + 1), delayNanos);
