@@ -30,7 +30,9 @@ class ResponsivenessTest {
   private final ConnectionPool pool =
       new ConnectionPool(eventLoops, new ConnectionOptions("", null));
   private final ReaderEndpoint endpoint =
-      pool.getEndpoint(new HostPort(silentReader.getInetAddress().getHostAddress(), silentReader.getLocalPort()));
+      pool.getEndpoint(
+          new HostPort(
+              silentReader.getInetAddress().getHostAddress(), silentReader.getLocalPort()));
   private final ReaderConnection connection =
       new ReaderConnection(
           endpoint, new ConnectionScheduler(eventLoops.next(), new FleetLatency()));

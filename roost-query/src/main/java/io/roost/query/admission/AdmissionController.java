@@ -100,7 +100,11 @@ public final class AdmissionController {
 
   /** {@code missHeap} is the part of {@code heap} for requests that wait for the store. */
   private record Share(
-      Budget heap, Budget missHeap, AdmissionQueue storeReads, AdmissionQueue diskReads) {}
+      Budget heap,
+      RoostException heapRefusal,
+      Budget missHeap,
+      AdmissionQueue storeReads,
+      AdmissionQueue diskReads) {}
 
   private final LongSupplier nanoClock;
   private final Budget root = new Budget("reader", Long.MAX_VALUE);
@@ -145,24 +149,45 @@ public final class AdmissionController {
   }
 
   /**
+   * Returns why {@link #admit} would refuse any request of {@code heapBytes}, wherever its operands
+   * are, or null.
+   */
+  public @Nullable RoostException findHeapRefusal(
+      RequestContext context, boolean isForwarded, long heapBytes) {
+    Share share = selectShare(context, isForwarded);
+    if (share.heap.canReserveBytes(context.client(), limitHeapBytes(share.heap, heapBytes))) {
+      return null;
+    }
+    share.heap.countRefusal();
+    share.storeReads.reportOverflow();
+    return share.heapRefusal;
+  }
+
+  private Share selectShare(RequestContext context, boolean isForwarded) {
+    return context.requestClass() == RequestClass.CHECK
+        ? (isForwarded ? forwardedChecks : checks)
+        : (isForwarded ? forwardedBatches : batches);
+  }
+
+  /** The widest batch must fit beside small ones, but not beside another of its size. */
+  private static long limitHeapBytes(Budget budget, long heapBytes) {
+    return Math.min(heapBytes, budget.getLimitBytes() * 5 / 8);
+  }
+
+  /**
    * Admits a check or a batch that must wait, or fails with {@code overloaded}. The caller closes
    * the reservation when its last read has ended. Cancelling the future leaves the queue.
    */
   public CompletableFuture<Reservation> admit(RequestContext context, Price price) {
-    Share share =
-        context.requestClass() == RequestClass.CHECK
-            ? (price.isForwarded() ? forwardedChecks : checks)
-            : (price.isForwarded() ? forwardedBatches : batches);
+    Share share = selectShare(context, price.isForwarded());
     boolean readsStore = price.storeReadCount() > 0;
     Budget budget = readsStore ? share.missHeap : share.heap;
     if (context.requestClass() == RequestClass.CHECK) {
       int readCount = isSaturated() ? SATURATED_READ_COUNT : CHECK_READ_COUNT;
       share.storeReads.getBudget().setLimitBytes((long) READ_BYTES * readCount);
     }
-    // The widest batch must fit beside small ones, but not beside another of its size.
     Reservation heap =
-        budget.tryReserveBytes(
-            context.client(), Math.min(price.heapBytes(), budget.getLimitBytes() * 5 / 8));
+        budget.tryReserveBytes(context.client(), limitHeapBytes(budget, price.heapBytes()));
     if (heap == null) {
       if (readsStore) {
         share.storeReads.reportOverflow();
@@ -256,6 +281,7 @@ public final class AdmissionController {
     windowSetter.accept(STORE_READS_PER_SECOND);
     return new Share(
         heap,
+        Overload.createRefusal("The budget " + name + " is full: too many requests wait"),
         heap.addChild(name + "_misses", heap.getLimitBytes() * 3 / 4),
         new AdmissionQueue(
             storeReads,

@@ -98,15 +98,29 @@ public final class Budget {
 
   /** Reserves {@code byteCount} bytes, or returns null. */
   public @Nullable Reservation tryReserveBytes(Object client, long byteCount) {
+    return tryCharge(client, byteCount, getMaxUsedBytes(client, byteCount))
+        ? new Reservation(client, byteCount)
+        : null;
+  }
+
+  /** Returns whether {@link #tryReserveBytes} would succeed now. */
+  boolean canReserveBytes(Object client, long byteCount) {
+    for (Budget ancestor = parent; ancestor != null; ancestor = ancestor.parent) {
+      if (ancestor.getUsedBytes() + byteCount > ancestor.limitBytes) {
+        return false;
+      }
+    }
+    return getUsedBytes() + byteCount <= getMaxUsedBytes(client, byteCount);
+  }
+
+  private long getMaxUsedBytes(Object client, long byteCount) {
     long sharedBytes = getSharedBytes();
     boolean mayUseHeadroom =
         byteCount > sharedBytes
             || (byteCount <= limitBytes / SMALL_REQUEST_DIVISOR
                 && bytesByClient.getOrDefault(client, 0L) * bytesByClient.size() + byteCount
                     < sharedBytes);
-    return tryCharge(client, byteCount, mayUseHeadroom ? limitBytes : sharedBytes)
-        ? new Reservation(client, byteCount)
-        : null;
+    return mayUseHeadroom ? limitBytes : sharedBytes;
   }
 
   public long getLimitBytes() {

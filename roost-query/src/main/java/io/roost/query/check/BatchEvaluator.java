@@ -85,7 +85,9 @@ public final class BatchEvaluator {
     }
     RequestContext missContext = context.get();
     RoostException refusal =
-        idCount > 1 ? null : engine.findMissRefusal(missContext, versions, ids[0], mayForward);
+        idCount > 1
+            ? engine.misses.findHeapRefusal(missContext, versions, idCount, !mayForward)
+            : engine.findMissRefusal(missContext, versions, ids[0], mayForward);
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }

@@ -46,6 +46,10 @@ final class MissLoader {
       ResolvedVersions versions,
       int id,
       boolean isForwarded) {
+    RoostException heapRefusal = findHeapRefusal(context, versions, 1, isForwarded);
+    if (heapRefusal != null) {
+      return heapRefusal;
+    }
     RoostException refusal = admission.findMissRefusal(context, isForwarded);
     boolean readsStore = false;
     for (int i = 0; refusal != null && i < versions.getSegmentCount(); i++) {
@@ -59,6 +63,14 @@ final class MissLoader {
       readsStore |= cost == ReadCost.STORE;
     }
     return readsStore ? refusal : null;
+  }
+
+  /** Returns why an undecided check or batch must be refused before it is routed, or null. */
+  @Nullable RoostException findHeapRefusal(
+      RequestContext context, ResolvedVersions versions, int idCount, boolean isForwarded) {
+    // Routing a check whose price then does not fit is wasted, so each operand counts.
+    long heapBytes = PendingCheck.estimateRoutedBytes(versions.getSegmentCount(), idCount);
+    return admission.findHeapRefusal(context, isForwarded, heapBytes);
   }
 
   boolean isOnDisk(SegmentVersion version, int id) {

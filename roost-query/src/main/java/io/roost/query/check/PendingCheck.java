@@ -91,6 +91,11 @@ final class PendingCheck<T> {
         + (long) Long.BYTES * OperandCells.getLength(operandCount, idCount);
   }
 
+  /** Returns the heap of a check with one lookup for each segment. */
+  static long estimateRoutedBytes(int segmentCount, int idCount) {
+    return estimateBytes(segmentCount, idCount) + (long) REQUEST_BYTES * segmentCount;
+  }
+
   CompletableFuture<T> start() {
     runSerially(this::requestAdmission);
     Cancellation.onCancel(

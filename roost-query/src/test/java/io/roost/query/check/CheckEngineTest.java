@@ -579,6 +579,32 @@ class CheckEngineTest {
     ownerReply.complete(new boolean[1]);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void refusesAMissBeforeRoutingItWhileItsHeapBudgetIsFull(int idCount) {
+    var routingCount = new AtomicInteger();
+    routeByPartition =
+        _ -> {
+          routingCount.incrementAndGet();
+          return null;
+        };
+    Budget budget = admission.getCheckBudget();
+    try (var _ = budget.reserveBytes("other client", budget.getLimitBytes())) {
+      assertThat(
+              evaluator.check(
+                  () -> idCount == 1 ? context : batchContext,
+                  engine.prepare("a AND b"),
+                  RequestedVersions.NONE,
+                  new int[idCount],
+                  idCount,
+                  true))
+          .failsWithin(Duration.ZERO)
+          .withThrowableThat()
+          .withMessageContaining("too many requests wait");
+    }
+    assertThat(routingCount).hasValue(0);
+  }
+
   @Test
   void servesNewContentWhenASegmentIsDeletedAndCreatedAgainUnderAWarmCache() {
     assertThat(checkIds("a", 1, 7)).containsExactly(true, false);
