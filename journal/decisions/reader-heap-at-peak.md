@@ -45,7 +45,7 @@ has unions and large batches anyway.
 and with a paced disk sweep, the worst 10 s of one restart fell from 401 to 73 ms, and the returning reader made 150 disk reads in its first second.
 
 **Another is open.** When the target changes, the two remaining readers evict 15% of their pages, and their disk reads rise from 300 to 2,500 a second until
-the switch. I suspect the standby share, and ranks that divide by the target's number of copies while the old placement still serves.
+the switch. I suspected the standby share, and ranks that divide by the target's number of copies while the old placement still serves. [The first was half right](#standby-copies-are-for-hedges).
 
 ## The cold start
 
@@ -68,8 +68,55 @@ Of 61 million verified checks none was wrong or stale. 535,000 failed in the fir
 | Burst | 0.6-1.0 | 10.5 | The same |
 | A zone is killed | 0.7-1.1 | 573, and under 10 from 24 s | See below |
 
-Two leads remain:
+Two leads remained, which the next sections follow:
 
 - **The kill itself cost little:** p99 was 17.5 ms in its second, and under 10 in the next four. The 500-750 ms came 5 s later, which is when the planner removes that many readers.
   Store reads for checks then rose to 120-330 a second. So the new placement, or the fill that it starts, seems worse than the standbys alone.
 - **A reader took 1.9-2.2 cores, where one of three took 1.1** at the same rate. I did not profile that. The disks of 3 GiB were full and still took 60 MB/s.
+
+## The collector never stopped
+
+A profile of the whole `peak-local` on 6f2a82e1 showed what a third of it had hidden: **the collector took 8.5 of the readers' 19 cores**, at only 12 MB/s of allocation each.
+By the roofline above, 59 MB of live objects in 112 need a cycle of 0.2 core-seconds every 3 s, which is 0.6 cores for all nine.
+
+Two of my own changes in the table above had caused it together. Huge pages make Shenandoah's regions 2 MiB instead of 256 KiB, and it leaves a region alone below 25% garbage, so 72-76 MB were in use after a cycle.
+With the reserve for copying, that left 30.2% free, and I had told it to start at 30%. A third of the catalog has 15 MB fewer live objects, and stayed clear of that threshold.
+The same arithmetic fits the collapse at `peak`, where 386-406 of 510 MiB remained after a cycle. The 56 large regions also made a cold start's cycles degenerate into pauses of 300-500 ms.
+
+| Options, each on one of three readers in one run | Live, MB | In use after a cycle | Marking, ms |
+| --- | ---: | ---: | ---: |
+| Huge pages, start at 20% free | 42 | 59 | 68 |
+| None | 46 | 55 | 79 |
+| None, and regions are collected from 10% garbage (66dca274) | 45 | 52 | 76 |
+
+The last one copies more, and six times in a whole run it exhausted the reserve for that, with pauses of 27-41 ms. So a cycle now plans to fill only 55% of the reserve.
+Mapping the AOT cache without relocation made 26 MB of it clean, but the resident size counts those too. Rejected.
+
+## Standby copies are for hedges
+
+I had thought of a standby's copies as insurance against a crash. Counting each miss by role showed their daily use: a client hedges up to 2.5% of its calls to the standby, and sends it *all* calls
+while the replica is 3 ms overdue. If the standby lacks them, it reads 8 operands from its disk for each, becomes overdue itself, and the two swap their traffic for seconds.
+
+| Cause, in a third of `peak-local` | Evidence | Fix | p99 of the 10 s in which a reader returns |
+| --- | --- | --- | ---: |
+| Roles followed the target's standby, but clients follow the serving one | At the change each survivor evicted 1,500-1,800 pages with no role, and then missed 3,900 times a second, nearly all in them | A standby of either placement keeps its copies (b4a2d8b9) | 41 ms before; 26 and 2.3 after |
+| The planner priced the pages that copies displace as store reads, also beside a disk | While a reader was away, the copies' share fell from 8.7% to 1.2%. Pages were evicted for others with a thousandth of their hits per byte. | A reader with a disk reports a fiftieth of its marginal hit rate (0c18de28) | Not timed alone |
+
+Without disks, the same third held 7.4 ms through a restart and a kill, in one run.
+Not tried: letting a standby drop a hedge that it cannot answer from memory. The wire format does not say which requests are hedges.
+
+## The whole `peak-local`, 3d71b9d1
+
+This has the three changes above, and those of [the collapse](collapse-after-a-fault.md) and the disk's churn up to then. One run each, on the same VM. The earlier one lost its zone 7 s before the burst, so its faults do not compare.
+
+| Readers' cores, steady | Collector | Event loops | Disk fill | Cache thread | Compiler | All | Limit |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 6f2a82e1 | 8.45 | 4.82 | 2.23 | 0.73 | 0.61 | 19.0 | |
+| 3d71b9d1 | 0.87 | 5.09 | 0.18 | 0.61 | 0.46 | 8.3 | 2.3: an echo for each call |
+
+The worst 10 s had a p99 of 2.5 ms in the burst, 6.4 in a restart, 13 after a zone's death, **30 at its return and 25 in the publish peak**. No check failed after second 20.
+
+What remained lasted 1-3 s, and began whenever the target changed. All readers then loaded 30-60 MB a second from their disks, ran 4-5 collections a second, and together took 22 cores instead of 12.
+No allocation site had over 4% of it. Prefetch had been limited to 96 reads in flight, which is a rate only at the store's 50 ms.
+
+**A mistake.** I tried nine readers on 11 cores at 40,000 checks/s to save the machine. They never left their cold start in four minutes: cycles took 0.7 s, pauses up to 2.3 s, and clients failed over to readers without the data.
