@@ -115,20 +115,20 @@ public enum Invariant {
       1.2,
       Status.REQUIRED_MEDIAN,
       Invariant::hasMisses,
-      run -> getMissFactor(run, 0.03, 1)),
+      run -> getMissFactor(run, 0.03, 1, 0)),
   TIGHT_CACHE_MISSES(
       "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
       1.5,
       Status.REQUIRED,
       // Below this ratio, 10 s have too few misses to judge one run.
-      scenario -> scenario.lowestMissRatio() >= 0.002 && !scenario.hasUnlearnableRates(),
-      run -> getMissFactor(run, 0.05, 0.95)),
+      scenario -> scenario.lowestMissRatio() >= 0.002,
+      run -> getMissFactor(run, 0.05, 0.95, run.scenario().computeUnlearnableMissRatio())),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",
       1.5,
       Status.EXPECTED_FAILURE,
       Invariant::hasMisses,
-      run -> getMissFactor(run, 0.05, 1));
+      run -> getMissFactor(run, 0.05, 1, 0));
 
   public enum Status {
     REQUIRED,
@@ -179,11 +179,11 @@ public enum Invariant {
     return scenario.lowestMissRatio() >= 0.0005;
   }
 
-  private static double getMissFactor(Measurements run, double allowedPoints, double cacheShare) {
+  private static double getMissFactor(Measurements run, double allowedPoints, double cacheShare, double minMissRatio) {
     ClusterSettings cluster = run.scenario().cluster();
     long cacheBytes = (long) (cacheShare * cluster.cache().dataBytes() * cluster.readerCount());
     return (Measurements.getMissPercent(run.steady()) - allowedPoints)
-        / (100 * run.scenario().workload().createIdealCache().computeMissRate(cacheBytes));
+        / (100 * Math.max(minMissRatio, run.scenario().workload().createIdealCache().computeMissRate(cacheBytes)));
   }
 
   private static double getMissRise(Measurements run, ClusterCounters period) {

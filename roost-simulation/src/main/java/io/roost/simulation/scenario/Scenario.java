@@ -105,12 +105,13 @@ public record Scenario(
   }
 
   /**
-   * Returns whether the first checks of segments alone exceed the misses of an ideal cache, in a
-   * catalog too large for the planner to rate the segments that have had no check.
+   * Returns the share of the checks that are their segment's first, if the catalog is too large for
+   * the planner to rate the segments that have had no check, and otherwise 0.
    */
-  boolean hasUnlearnableRates() {
+  double computeUnlearnableMissRatio() {
     return workload.objects().size() > SimulatedReader.MAX_RATED_SEGMENT_COUNT
-        && workload.computeFirstCheckShare(warmUpSeconds) > lowestMissRatio;
+        ? workload.computeFirstCheckShare(warmUpSeconds)
+        : 0;
   }
 
   /** Returns whether there is exactly one fault, and it meets {@code condition}. */
