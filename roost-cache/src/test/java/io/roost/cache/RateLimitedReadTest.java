@@ -1,5 +1,9 @@
 package io.roost.cache;
 
+import io.roost.protocol.ErrorCode;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.storage.SegmentVersion;
@@ -40,6 +44,20 @@ class RateLimitedReadTest {
     fixture.expectedHitsByRead.clear();
     assertThat(fixture.checkId(fixture.copyObject("cold", 1, version), ids[0])).isTrue();
     assertThat(fixture.expectedHitsByRead.getFirst()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "40, true"})
+  void aRefusedFirstReadIsRepeatedWithTheHitsOfItsWaiters(int waiterCount, boolean isRepeated) {
+    var fixture = new CacheFixture(4 << 20, 1 << 20);
+    SegmentVersion version = fixture.addObject("new", 1, Arrays.copyOf(ids, 100));
+    fixture.readError = ErrorCode.OVERLOADED;
+    var loads =
+        IntStream.range(0, waiterCount).mapToObj(i -> fixture.cache.load(version, ids[i])).toList();
+    fixture.runTasks();
+
+    assertThat(loads).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(fixture.expectedHitsByRead).isEqualTo(isRepeated ? List.of(1.0, 40.0) : List.of(1.0));
   }
 
   /** Prefetches are refused, so only misses fill the cache. */
