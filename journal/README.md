@@ -40,6 +40,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Fetch scheduling under lost responses and throttling](decisions/fetch-scheduling.md)
 - [From 8 readers to 200](decisions/fleet-scale.md)
 - [A simulation of the real control plane, and its first four fixes](decisions/fleet-simulation.md)
+- [The restart of 200 readers, the fewest readers and their bill](decisions/fleet-sizing.md)
 - [A writer hedges its small writes](decisions/hedged-writes.md)
 - [The history of an id, and the lifetimes of updates and segments](decisions/history-by-id.md)
 - [An unsubscribe in under 1.5 s](decisions/hot-list-pipeline.md)
@@ -47,6 +48,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [An idle reader's CPU time](decisions/idle-reader.md)
 - [What an input reader may assume](decisions/input-validation.md)
 - [A heuristic may refuse an input, but never chooses its reading](decisions/inputs-never-choose-a-reading.md)
+- [Each known issue's test](decisions/known-issue-tests.md)
 - [`name@latest`](decisions/latest-version.md)
 - [The start of a load, and of its repeats](decisions/load-start.md)
 - [Load throughput and memory](decisions/load-throughput.md)

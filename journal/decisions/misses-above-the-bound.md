@@ -84,3 +84,5 @@ At c15f3384 that run had 3.24%, as the expected failure `STEADY_MISSES`. The inv
 A review found that too wide an exemption, and the size of the fleet irrelevant. After 30 s, 3.46% of that run's checks are their segment's first (calculated), and it misses 3.22%. The ideal cache knows a million rates in advance.
 The planner rates unchecked segments only within its heap, for 200,000. So the invariant again covers every fleet, except where the catalog is larger than that and first checks alone exceed the bound.
 Meeting the bound there would take a prefetch of the whole catalog into memory, which is what a disk tier does.
+
+A second review found that the exemption left that run with no required bound at all. Such a run is now held to the larger of the ideal cache's misses and the share of first checks.

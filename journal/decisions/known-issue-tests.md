@@ -1,0 +1,47 @@
+# Each known issue's test
+
+**Problem.** [The known issues](../../docs/known-issues.md) had 32 rows, and 10 of them an expected-failure test. Two more tests had been deleted in rewrites while their rows stayed, and two rows no longer described the code.
+
+**Rule.** A row gets a test if a deterministic one of a few seconds can show it. The test passes while the promise fails, so a fix breaks it and the row is then deleted.
+Seeds that miss a target by chance stay in the simulation's sweep, because any change of the policy would flip a single one.
+
+| Row | Test: `expectedFailure...` in that class, unless another name is given |
+| --- | --- |
+| Misses rise in a drain or a return | `HANDOVER_MISSES` in `.ci/checks/simulation` |
+| A drain of one of two readers | `FleetSimulationTest` |
+| A hot segment is replaced | `CachePolicyTest` |
+| Misses are several times the lowest possible | `STEADY_MISSES` |
+| One reader has over 1.5 times the mean load | `LOAD_BALANCE` |
+| A repair fails as damaged in transit | `TransitDamageTest` |
+| A stream of additions gets 429 | `HedgedStoreTest`, for the cause only |
+| A deletion keeps getting `conflict` | `UpdateRulesTest` |
+| A dry run succeeds | `SegmentEndpointsTest` |
+| Three more store reads for each load | `AbortTest` |
+| `conflict` without a competing load | `LoadStartTest` |
+| An intact `s3://` input is refused | `ObjectChecksumTest` |
+| A pinned check of a collected version | `ScanRetentionTest` |
+| A reader passes its memory limit | `MemoryMonitorTest` |
+| A version is deleted after its retention was extended; versions outlast it | `GarbageCollectorTest`, two |
+| An update's ids are deleted early | `LifetimeTest` |
+| `verify` or `gc` takes minutes to fail | `RetryBudgetTest` |
+| A disk cache reads a whole version | `DiskChangeTest` |
+| Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
+| The two rows of the chart | `tools/known-issues/test_deployment.py` |
+
+The other expected failures in `tools/known-issues` show the [assumptions](../../docs/guarantees.md#assumptions).
+
+## Rows without a test
+
+| Row | Why | What shows it |
+| --- | --- | --- |
+| A start at the peak rate; other clients' slow checks; a slow export; `@latest`; a writer's `/healthz` | They depend on the machine's speed | `roost bench` and its scenarios, except the last |
+| Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
+| Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
+| `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
+| A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |
+
+## Rows that changed
+
+- Overlapping small scans no longer starve an export: `AdmissionQueueTest.smallerRequestsDoNotStarveALargeOne`.
+- A disk follows changes of up to a million ids in its share, not 65,536.
+- The drain of seed 46 cannot be fixed by the handover. The survivor misses 600 times a second because the hot data does not fit, and the store allows 230 reads.
