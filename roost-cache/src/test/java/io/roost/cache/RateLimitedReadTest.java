@@ -1,14 +1,14 @@
 package io.roost.cache;
 
-import io.roost.protocol.ErrorCode;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,7 +57,8 @@ class RateLimitedReadTest {
     fixture.runTasks();
 
     assertThat(loads).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(fixture.expectedHitsByRead).isEqualTo(isRepeated ? List.of(1.0, 40.0) : List.of(1.0));
+    assertThat(fixture.expectedHitsByRead)
+        .isEqualTo(isRepeated ? List.of(1.0, 40.0) : List.of(1.0));
   }
 
   /** Prefetches are refused, so only misses fill the cache. */

@@ -179,11 +179,15 @@ public enum Invariant {
     return scenario.lowestMissRatio() >= 0.0005;
   }
 
-  private static double getMissFactor(Measurements run, double allowedPoints, double cacheShare, double minMissRatio) {
+  private static double getMissFactor(
+      Measurements run, double allowedPoints, double cacheShare, double minMissRatio) {
     ClusterSettings cluster = run.scenario().cluster();
     long cacheBytes = (long) (cacheShare * cluster.cache().dataBytes() * cluster.readerCount());
     return (Measurements.getMissPercent(run.steady()) - allowedPoints)
-        / (100 * Math.max(minMissRatio, run.scenario().workload().createIdealCache().computeMissRate(cacheBytes)));
+        / (100
+            * Math.max(
+                minMissRatio,
+                run.scenario().workload().createIdealCache().computeMissRate(cacheBytes)));
   }
 
   private static double getMissRise(Measurements run, ClusterCounters period) {
