@@ -2,13 +2,9 @@ package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,21 +40,6 @@ class RateLimitedReadTest {
     fixture.expectedHitsByRead.clear();
     assertThat(fixture.checkId(fixture.copyObject("cold", 1, version), ids[0])).isTrue();
     assertThat(fixture.expectedHitsByRead.getFirst()).isOne();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, false", "40, true"})
-  void aRefusedFirstReadIsRepeatedWithTheHitsOfItsWaiters(int waiterCount, boolean isRepeated) {
-    var fixture = new CacheFixture(4 << 20, 1 << 20);
-    SegmentVersion version = fixture.addObject("new", 1, Arrays.copyOf(ids, 100));
-    fixture.readError = ErrorCode.OVERLOADED;
-    var loads =
-        IntStream.range(0, waiterCount).mapToObj(i -> fixture.cache.load(version, ids[i])).toList();
-    fixture.runTasks();
-
-    assertThat(loads).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(fixture.expectedHitsByRead)
-        .isEqualTo(isRepeated ? List.of(1.0, 40.0) : List.of(1.0));
   }
 
   /** Prefetches are refused, so only misses fill the cache. */

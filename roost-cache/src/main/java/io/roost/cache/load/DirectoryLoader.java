@@ -1,7 +1,5 @@
 package io.roost.cache.load;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.roost.bitmap.CorruptDataException;
@@ -10,8 +8,6 @@ import io.roost.bitmap.PageDirectory;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.MetadataBudget;
 import io.roost.cache.load.RangeFetcher.Priority;
-import io.roost.protocol.ErrorCode;
-import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -114,12 +110,9 @@ public final class DirectoryLoader {
       budget.setDirectoryReadCount(pendingReads.size());
       waiter.runAction(new LoadedDirectory(directory, null));
     } else {
-      var key = new ReadKey(version, priority);
-      List<Waiter<?>> waiters = pendingReads.computeIfAbsent(key, _ -> new ArrayList<>());
-      waiters.add(waiter);
-      if (waiters.size() == 1) {
-        readDirectory(key, priority.getDefaultHits() + PageLoader.HORIZON_SECONDS * probeRate);
-      }
+      pendingReads
+          .computeIfAbsent(new ReadKey(version, priority), key -> readDirectory(key, probeRate))
+          .add(waiter);
       budget.setDirectoryReadCount(pendingReads.size());
     }
     return waiter.result;
@@ -136,27 +129,19 @@ public final class DirectoryLoader {
     }
   }
 
-  /**
-   * A segment has no rate until its probes are answered. So a refused read is repeated if its
-   * waiters would raise its rank in the store's queue.
-   */
-  private void readDirectory(ReadKey key, double expectedHits) {
+  private List<Waiter<?>> readDirectory(ReadKey key, double probeRate) {
     var request =
         new DirectoryRequest(
-            key.version, CachedVersion.isReadWhole(key.version), key.priority, expectedHits);
-    List<Waiter<?>> waiters = requireNonNull(pendingReads.get(key));
+            key.version,
+            CachedVersion.isReadWhole(key.version),
+            key.priority,
+            key.priority.getDefaultHits() + PageLoader.HORIZON_SECONDS * probeRate);
+    List<Waiter<?>> waiters = new ArrayList<>();
     var _ =
         pageSource
             .readRange(request)
             .whenCompleteAsync(
                 (range, failure) -> {
-                  double waitingHits = waiters.size() * key.priority.getDefaultHits();
-                  if (failure != null
-                      && RoostException.from(failure).getCode() == ErrorCode.OVERLOADED
-                      && waitingHits > 2 * expectedHits) {
-                    readDirectory(key, waitingHits);
-                    return;
-                  }
                   pendingReads.remove(key);
                   budget.setDirectoryReadCount(pendingReads.size());
                   if (failure != null) {
@@ -174,6 +159,7 @@ public final class DirectoryLoader {
                   }
                 },
                 cacheThread);
+    return waiters;
   }
 
   private void updateHeapBytes() {
