@@ -27,6 +27,7 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [The Java client under overload](decisions/client-under-overload.md)
 - [Large batches on a cold cache](decisions/cold-batches.md)
 - [The first cold starts at the full rate](decisions/cold-start-collapse.md)
+- [The collapse after a fault](decisions/collapse-after-a-fault.md)
 - [The collector starved the readers](decisions/collector-request-rate.md)
 - [Any mix of additions and removals in one version](decisions/combined-removals.md)
 - [Count kernels](decisions/count-kernels.md)
