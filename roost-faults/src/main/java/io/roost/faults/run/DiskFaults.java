@@ -136,13 +136,12 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
   private void hangDisk(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
     Path flagFile = Files.createDirectories(getDirectory(reader)).resolveSibling("hangs");
-    if (reader.isListening() && DiskHangAgent.attachAgent(reader.getPid(), flagFile)) {
-      Files.createFile(flagFile);
-      try {
-        Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
-      } finally {
-        Files.delete(flagFile);
-      }
+    DiskHangAgent.attachAgent(reader, flagFile);
+    Files.createFile(flagFile);
+    try {
+      Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+    } finally {
+      Files.delete(flagFile);
     }
     blockOpen(reader, duration);
   }

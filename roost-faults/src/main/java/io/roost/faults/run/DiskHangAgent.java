@@ -4,9 +4,11 @@ import com.sun.tools.attach.AgentInitializationException;
 import com.sun.tools.attach.AgentLoadException;
 import com.sun.tools.attach.AttachNotSupportedException;
 import com.sun.tools.attach.VirtualMachine;
+import io.roost.devstore.cluster.ManagedProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -19,6 +21,8 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -29,27 +33,50 @@ import java.util.jar.Manifest;
  */
 public final class DiskHangAgent {
   private static final String FILES_CLASS = "io.roost.cache.disk.BlockFiles";
+  private static final Set<String> METHOD_NAMES = Set.of("readBlocks", "writeBlocks");
+  private static final Duration ATTACH_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
   private DiskHangAgent() {}
 
-  /** Returns false if the process {@code pid} is paused, starting or gone. */
-  static boolean attachAgent(long pid, Path flagFile) throws IOException {
+  /** Retries while another fault has paused or killed {@code reader}, and fails on a timeout. */
+  static void attachAgent(ManagedProcess reader, Path flagFile)
+      throws IOException, InterruptedException {
     Path jar = flagFile.resolveSibling("disk-hang-agent.jar");
     if (!Files.exists(jar)) {
       writeJar(jar);
     }
-    try {
-      VirtualMachine reader = VirtualMachine.attach(Long.toString(pid));
+    long deadlineNanos = System.nanoTime() + ATTACH_TIMEOUT.toNanos();
+    Exception lastFailure = null;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      // The signal of an attachment would end a JVM that is starting.
+      long pid = reader.getPid();
       try {
-        reader.loadAgent(jar.toString(), flagFile.toString());
-      } finally {
-        reader.detach();
+        if (reader.isListening() && reader.getPid() == pid) {
+          loadAgent(pid, jar, flagFile);
+          return;
+        }
+      } catch (AttachNotSupportedException | AgentLoadException | IOException failure) {
+        lastFailure = failure;
+      } catch (AgentInitializationException failure) {
+        throw new IOException("The agent could not change " + FILES_CLASS, failure);
       }
-      return true;
-    } catch (AttachNotSupportedException | AgentLoadException | IOException _) {
-      return false;
-    } catch (AgentInitializationException failure) {
-      throw new IOException("the agent could not change " + FILES_CLASS, failure);
+      Thread.sleep(RETRY_INTERVAL);
+    }
+    throw new IOException(
+        "Cannot attach to " + reader.getName() + " within " + ATTACH_TIMEOUT, lastFailure);
+  }
+
+  private static void loadAgent(long pid, Path jar, Path flagFile)
+      throws AttachNotSupportedException,
+          AgentLoadException,
+          AgentInitializationException,
+          IOException {
+    VirtualMachine reader = VirtualMachine.attach(Long.toString(pid));
+    try {
+      reader.loadAgent(jar.toString(), flagFile.toString());
+    } finally {
+      reader.detach();
     }
   }
 
@@ -72,12 +99,18 @@ public final class DiskHangAgent {
             code.with(element);
           }
         };
+    ClassModel original = ClassFile.of().parse(readClass(FILES_CLASS));
+    for (String name : METHOD_NAMES) {
+      if (original.methods().stream().noneMatch(method -> method.methodName().equalsString(name))) {
+        throw new IllegalStateException(FILES_CLASS + " has no method " + name);
+      }
+    }
     byte[] changed =
         ClassFile.of()
             .transformClass(
-                ClassFile.of().parse(readClass(FILES_CLASS)),
+                original,
                 ClassTransform.transformingMethodBodies(
-                    method -> method.methodName().stringValue().matches("(read|write)Blocks"),
+                    method -> METHOD_NAMES.contains(method.methodName().stringValue()),
                     callWait));
     instrumentation.redefineClasses(new ClassDefinition(Class.forName(FILES_CLASS), changed));
   }
