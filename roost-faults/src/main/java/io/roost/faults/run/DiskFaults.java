@@ -135,15 +135,20 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
   /** Hangs the reads and writes of the open files, and then the opening of the directory. */
   private void hangDisk(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
-    Path flagFile = Files.createDirectories(getDirectory(reader)).resolveSibling("hangs");
-    DiskHangAgent.attachAgent(reader, flagFile);
+    setAgentFlag(reader, DiskFaultAgent.HANG_FLAG, duration.plus(FaultAction.FRESHNESS_LIMIT));
+    blockOpen(reader, duration);
+  }
+
+  private void setAgentFlag(ManagedProcess reader, String flagName, Duration duration)
+      throws IOException, InterruptedException {
+    Path flagFile = Files.createDirectories(getDirectory(reader)).resolveSibling(flagName);
+    DiskFaultAgent.attachAgent(reader, testbed.cluster.getDiskDirectory(reader.getName()));
     Files.createFile(flagFile);
     try {
-      Thread.sleep(duration.plus(FaultAction.FRESHNESS_LIMIT));
+      Thread.sleep(duration);
     } finally {
       Files.delete(flagFile);
     }
-    blockOpen(reader, duration);
   }
 
   /** Replaces the lock with a FIFO, whose opening for writes blocks until it has a reader. */
@@ -161,9 +166,10 @@ record DiskFaults(Testbed testbed, SplittableRandom random) {
     }
   }
 
-  /** Replaces the files with directories, which can be neither read nor overwritten. */
+  /** Fails the reads and writes of the open files, and then replaces files with directories. */
   private void failReads(ManagedProcess reader, Duration duration)
       throws IOException, InterruptedException {
+    setAgentFlag(reader, DiskFaultAgent.ERROR_FLAG, duration);
     List<Path> files =
         changeFiles(
             reader,

@@ -28,21 +28,24 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 
 /**
- * Makes a running reader's disk reads and writes block while a file exists. Only root could hang
- * the system calls themselves, so this Java agent adds the wait to the methods that make them.
+ * Makes a running reader's disk reads and writes block or fail while a flag file exists. Only root
+ * could do that to the system calls on open files, so this agent changes the methods that make them.
  */
-public final class DiskHangAgent {
+public final class DiskFaultAgent {
+  static final String HANG_FLAG = "hangs";
+  static final String ERROR_FLAG = "fails";
+
   private static final String FILES_CLASS = "io.roost.cache.disk.BlockFiles";
   private static final Set<String> METHOD_NAMES = Set.of("readBlocks", "writeBlocks");
   private static final Duration ATTACH_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-  private DiskHangAgent() {}
+  private DiskFaultAgent() {}
 
   /** Retries while another fault has paused or killed {@code reader}, and fails on a timeout. */
-  static void attachAgent(ManagedProcess reader, Path flagFile)
+  static void attachAgent(ManagedProcess reader, Path flagDirectory)
       throws IOException, InterruptedException {
-    Path jar = flagFile.resolveSibling("disk-hang-agent.jar");
+    Path jar = flagDirectory.resolve("disk-fault-agent.jar");
     if (!Files.exists(jar)) {
       writeJar(jar);
     }
@@ -53,7 +56,7 @@ public final class DiskHangAgent {
       long pid = reader.getPid();
       try {
         if (reader.isListening() && reader.getPid() == pid) {
-          loadAgent(pid, jar, flagFile);
+          loadAgent(pid, jar, flagDirectory);
           return;
         }
       } catch (AttachNotSupportedException | AgentLoadException | IOException failure) {
@@ -67,30 +70,30 @@ public final class DiskHangAgent {
         "Cannot attach to " + reader.getName() + " within " + ATTACH_TIMEOUT, lastFailure);
   }
 
-  private static void loadAgent(long pid, Path jar, Path flagFile)
+  private static void loadAgent(long pid, Path jar, Path flagDirectory)
       throws AttachNotSupportedException,
           AgentLoadException,
           AgentInitializationException,
           IOException {
     VirtualMachine reader = VirtualMachine.attach(Long.toString(pid));
     try {
-      reader.loadAgent(jar.toString(), flagFile.toString());
+      reader.loadAgent(jar.toString(), flagDirectory.toString());
     } finally {
       reader.detach();
     }
   }
 
   /** Runs in the reader. */
-  public static void agentmain(String flagFile, Instrumentation instrumentation)
+  public static void agentmain(String flagDirectory, Instrumentation instrumentation)
       throws IOException, ClassNotFoundException, UnmodifiableClassException {
-    var callWait =
+    var callApplyFlags =
         new CodeTransform() {
           @Override
           public void atStart(CodeBuilder code) {
-            code.ldc(flagFile)
+            code.ldc(flagDirectory)
                 .invokestatic(
-                    ClassDesc.of(DiskHangAgent.class.getName()),
-                    "waitWhileExists",
+                    ClassDesc.of(DiskFaultAgent.class.getName()),
+                    "applyFlags",
                     MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_String));
           }
 
@@ -111,24 +114,27 @@ public final class DiskHangAgent {
                 original,
                 ClassTransform.transformingMethodBodies(
                     method -> METHOD_NAMES.contains(method.methodName().stringValue()),
-                    callWait));
+                    callApplyFlags));
     instrumentation.redefineClasses(new ClassDefinition(Class.forName(FILES_CLASS), changed));
   }
 
   /** Runs in the reader, before each read and write of blocks. */
-  public static void waitWhileExists(String flagFile) throws InterruptedException {
-    while (Files.exists(Path.of(flagFile))) {
+  public static void applyFlags(String flagDirectory) throws IOException, InterruptedException {
+    while (Files.exists(Path.of(flagDirectory, HANG_FLAG))) {
       Thread.sleep(20);
+    }
+    if (Files.exists(Path.of(flagDirectory, ERROR_FLAG))) {
+      throw new IOException("Injected input/output error");
     }
   }
 
   private static void writeJar(Path jar) throws IOException {
     var manifest = new Manifest();
     manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
-    manifest.getMainAttributes().putValue("Agent-Class", DiskHangAgent.class.getName());
+    manifest.getMainAttributes().putValue("Agent-Class", DiskFaultAgent.class.getName());
     manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
     try (var output = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
-      for (Class<?> member : DiskHangAgent.class.getNestMembers()) {
+      for (Class<?> member : DiskFaultAgent.class.getNestMembers()) {
         output.putNextEntry(new JarEntry(getResourceName(member.getName())));
         output.write(readClass(member.getName()));
       }
