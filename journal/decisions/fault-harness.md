@@ -394,6 +394,68 @@ after the call began. One removed an id whose addition was sent 0.8 s after the 
 A writer was paused, so the client most likely used `age_ms`, which compares the clocks that the harness skews. The caller was still
 waiting, and a plain request may do the same, so the report counts such removals and `docs/guarantees.md` states the limit.
 
+## Independent check of 0.6.0
+
+A model that wrote none of the product or the harness listed the promises, read the checker, and tested what it leaves out.
+
+### What checks each promise
+
+The recorder is a second, black-box driver, described below. It is not in the repository.
+
+| Promise | `roost fault-test` | Recorder |
+| --- | --- | --- |
+| P1-P4, P11, P13: loads and exact answers | Yes | Additions, removals, replacements and freezes |
+| P5: damaged data | Store and disk | Disk |
+| P6, P7: freshness, last-seen versions | Yes, but never with a lost tag | Also tags that a restore lost or whose number it reused |
+| P8-P10, P12, P14: outages, memory, retention, preconditions, policy revisions | Yes | No |
+| Split batches, merged checks | Yes: 17,604 batches were split in one run, 353 of them across versions, and 420,274 checks merged | Yes |
+| Disk tier | Twelve faults | Damage, and disks that outlive a restore |
+| `@latest` | One batch of one segment; any `corrupt_data` is accepted | Every kind of query, also split and merged |
+| P15: restores | Ids, read by a new reader; not the segment with event time | Also histories and policies, and loads and faults afterwards |
+| P16: event time, the history of an id | Yes | Also after restores, and with expired updates |
+| Tokens | Missing, wrong and read tokens | Rights on HTTP, RESP and the native protocol; reloading; names in the history |
+| Update retention, expiry, `BUCKET`, memberships, listings, the Python client's checks | No | Yes |
+| Forwarding between writers | If it happens; not counted | Counted and required |
+| Input formats, the empty-input and row-count guards, damaged uploads, `roost repair` of objects, recipes, the chart, alerts, 200 readers | No | No. Other tests cover them, without faults under load. |
+
+### The recorder
+
+It runs the test store, four readers with 8 MiB caches, three of them with disks, and two writers. It kills, drains and pauses them, cuts them from the store and
+the readers from each other, and overwrites disk blocks. Phase 0 starts empty. Phase 1 starts from `roost restore` of a backup that ran under those faults, and phase 2 from a snapshot
+of the store's disk, which reuses version numbers. The readers keep their disks throughout. The oracle follows the manual, including the SQL for buckets, and takes from the history only
+the names of each version's loads. A Java agent counts the client's splits and merges in both tests. A run fails if it misses a case, such as a second round of a split batch.
+
+RUNS
+
+Neither test has a network cut between the writers, whose address cannot be redirected; a pause stands in for it. The recorder shifts no clock, so it could not have found an expiry under two wrong clocks.
+
+### Can the checks fail?
+
+The recorder's checker finds all 33 errors that it plants in a record, at least one for each rule. These bugs were planted in 6f2a82e1, the first six together:
+
+| Bug | Violations |
+| --- | ---: |
+| A split batch joins parts of different versions | 123 of 6,838 batches |
+| `@latest` is ignored | 889 of 2,965 |
+| Any tag matches | 15 of 78 lost tags |
+| Only the first operand needs `read`; a `remove` event needs only `add` | 965 of 6,521 refusals |
+| Updates and segments expire after a quarter of their time | 10 of 51 histories, 2 of 23 expiries |
+| Deferred merged checks swap their answers | 49 of 924 groups |
+DISKROW
+
+### Audit of the harness since 0.5.0
+
+| Change | Verdict |
+| --- | --- |
+| `disk-hangs` skipped its hang if the agent could not attach, and was reported as injected | **Weaker; fixed.** It now retries through a restart, and fails after 2 minutes or if a method that it changes is gone. |
+| `disk-io-errors` replaced the files with directories | **Weaker; fixed.** The disk tier now keeps its files open, so no read failed: no reader of a whole run logged a `READ` failure. The agent now fails reads and writes first. |
+| The rule on the order of one writer's requests was deleted; an addition without a start version may pass a deletion | Weaker, but the [promises changed](fault-test-of-retries.md#what-the-checker-no-longer-allows), and the manual says so. The rules on start versions, refusals and deletions became stricter. |
+| The load with event time and `@latest` | Adds only. Its own generator leaves the other loads' seeds alone. |
+| The directed sequence for `REPEAT_AFTER_INDEX_DAMAGE` | Not weaker. The rule and the random damage are unchanged, and the sequence gave at most 8 of one run's 113 cases. |
+| Faults read and write the store through the retrying client | Stronger: other faults can no longer prevent them. |
+| Rates, durations, seeds and limits in `.ci/checks` | Unchanged |
+| The simulation exempted its 1,000-reader run from `TIGHT_CACHE_MISSES` | **Weaker.** The [reason](misses-above-the-bound.md#1000-readers) is sound, but the run was left without any required bound on misses. The share of first checks is one that it can meet. |
+
 ## Exact rules in 0.6.0
 
 The details behind docs/guarantees.md.
