@@ -425,7 +425,14 @@ the readers from each other, and overwrites disk blocks. Phase 0 starts empty. P
 of the store's disk, which reuses version numbers. The readers keep their disks throughout. The oracle follows the manual, including the SQL for buckets, and takes from the history only
 the names of each version's loads. A Java agent counts the client's splits and merges in both tests. A run fails if it misses a case, such as a second round of a split batch.
 
-RUNS
+Each run was made once, on 6 cores of a busy machine. None had a violation.
+
+| Commit | Run | Checked |
+| --- | --- | --- |
+| 6f2a82e1 | `fault-test --tls --duration 60s --rate 2000 --seed 730114` | 1,407,318 answers, 1,344 publishes, 3 restores |
+| bdb016c1, with both fixes below | The same, with `--seed 730225` | 1,637,480 answers, 1,710 publishes, 3 restores |
+| 6f2a82e1 | Recorder, phases of 45 s, two seeds | 2.1 and 1.9 million ids in answers. The first run reported the gap after a restore, because the checker expected its last number; the history shows the first. |
+| 337044ad | Recorder, phases of 130 s | 7.2 million ids, 42,069 split batches (5,189 across versions), 2.2 million merged checks, 232,385 disk reads, 28,189 requests without a right, 247 lost tags, 13 expiries, 106 forwarded updates |
 
 Neither test has a network cut between the writers, whose address cannot be redirected; a pause stands in for it. The recorder shifts no clock, so it could not have found an expiry under two wrong clocks.
 
@@ -441,7 +448,6 @@ The recorder's checker finds all 33 errors that it plants in a record, at least 
 | Only the first operand needs `read`; a `remove` event needs only `add` | 965 of 6,521 refusals |
 | Updates and segments expire after a quarter of their time | 10 of 51 histories, 2 of 23 expiries |
 | Deferred merged checks swap their answers | 49 of 924 groups |
-DISKROW
 
 ### Audit of the harness since 0.5.0
 

@@ -29,7 +29,8 @@ import java.util.jar.Manifest;
 
 /**
  * Makes a running reader's disk reads and writes block or fail while a flag file exists. Only root
- * could do that to the system calls on open files, so this agent changes the methods that make them.
+ * could do that to the system calls on open files, so this agent changes the methods that make
+ * them.
  */
 public final class DiskFaultAgent {
   static final String HANG_FLAG = "hangs";
