@@ -425,7 +425,7 @@ the readers from each other, and overwrites disk blocks. Phase 0 starts empty. P
 of the store's disk, which reuses version numbers. The readers keep their disks throughout. The oracle follows the manual, including the SQL for buckets, and takes from the history only
 the names of each version's loads. A Java agent counts the client's splits and merges in both tests. A run fails if it misses a case, such as a second round of a split batch.
 
-Each run was made once, on 6 cores of a busy machine. None had a violation.
+Each run was made once, on 6 cores of a busy machine. None found a fault of the product.
 
 | Commit | Run | Checked |
 | --- | --- | --- |
@@ -433,12 +433,13 @@ Each run was made once, on 6 cores of a busy machine. None had a violation.
 | bdb016c1, with both fixes below | The same, with `--seed 730225` | 1,637,480 answers, 1,710 publishes, 3 restores |
 | 6f2a82e1 | Recorder, phases of 45 s, two seeds | 2.1 and 1.9 million ids in answers. The first run reported the gap after a restore, because the checker expected its last number; the history shows the first. |
 | 337044ad | Recorder, phases of 130 s | 7.2 million ids, 42,069 split batches (5,189 across versions), 2.2 million merged checks, 232,385 disk reads, 28,189 requests without a right, 247 lost tags, 13 expiries, 106 forwarded updates |
+| bdb016c1 | Recorder, phases of 45 s, three times as many writers' callers | 1.6 million ids. It **failed** on two `guard_refused` for removals from an empty segment, which the manual documents and the checker did not know. The checker now accepts that only if the result was empty, and the same record passes. |
 
 Neither test has a network cut between the writers, whose address cannot be redirected; a pause stands in for it. The recorder shifts no clock, so it could not have found an expiry under two wrong clocks.
 
 ### Can the checks fail?
 
-The recorder's checker finds all 33 errors that it plants in a record, at least one for each rule. These bugs were planted in 6f2a82e1, the first six together:
+The recorder's checker finds all 34 errors that it plants in a record, at least one for each rule. These bugs were planted in 6f2a82e1, the first six together:
 
 | Bug | Violations |
 | --- | ---: |
@@ -448,19 +449,20 @@ The recorder's checker finds all 33 errors that it plants in a record, at least 
 | Only the first operand needs `read`; a `remove` event needs only `add` | 965 of 6,521 refusals |
 | Updates and segments expire after a quarter of their time | 10 of 51 histories, 2 of 23 expiries |
 | Deferred merged checks swap their answers | 49 of 924 groups |
+| A disk block's checksum is not verified | 9 of 4,035 answers after damage |
 
 ### Audit of the harness since 0.5.0
 
 | Change | Verdict |
 | --- | --- |
 | `disk-hangs` skipped its hang if the agent could not attach, and was reported as injected | **Weaker; fixed.** It now retries through a restart, and fails after 2 minutes or if a method that it changes is gone. |
-| `disk-io-errors` replaced the files with directories | **Weaker; fixed.** The disk tier now keeps its files open, so no read failed: no reader of a whole run logged a `READ` failure. The agent now fails reads and writes first. |
+| `disk-io-errors` replaced the files with directories | **Weaker; fixed.** The disk tier now keeps its files open, so no read failed: no reader of a whole run logged a `READ` failure. The agent now fails reads and writes first, and the next run logged both. `disk-full` logged no failed write in its two injections either; that was not examined. |
 | The rule on the order of one writer's requests was deleted; an addition without a start version may pass a deletion | Weaker, but the [promises changed](fault-test-of-retries.md#what-the-checker-no-longer-allows), and the manual says so. The rules on start versions, refusals and deletions became stricter. |
 | The load with event time and `@latest` | Adds only. Its own generator leaves the other loads' seeds alone. |
 | The directed sequence for `REPEAT_AFTER_INDEX_DAMAGE` | Not weaker. The rule and the random damage are unchanged, and the sequence gave at most 8 of one run's 113 cases. |
 | Faults read and write the store through the retrying client | Stronger: other faults can no longer prevent them. |
 | Rates, durations, seeds and limits in `.ci/checks` | Unchanged |
-| The simulation exempted its 1,000-reader run from `TIGHT_CACHE_MISSES` | **Weaker.** The [reason](misses-above-the-bound.md#1000-readers) is sound, but the run was left without any required bound on misses. The share of first checks is one that it can meet. |
+| The simulation exempted its 1,000-reader run from `TIGHT_CACHE_MISSES` | **Weaker.** The [reason](misses-above-the-bound.md#1000-readers) is sound, but the run was left without any required bound on misses. It is now bounded by the share of first checks. |
 
 ## Exact rules in 0.6.0
 
