@@ -91,7 +91,7 @@ One of 90 simulated restarts also left a ready reader with 62 misses a second to
 | After them | 21 | 7.6% | 67, 18, 5.7, 2.8, 1.9, 1.8 |
 
 The fleet recovers, but a restart misses both its targets, and is worse than a first start. 72% of its misses need a directory first. The model may cause that, since a modelled peer gives no directory or page
-until it is ready; I did not find out. The caches are a third full after a minute.
+until it is ready; I did not find out. The caches are a third full after a minute. [A later run](fleet-sizing.md#the-restart) has 200 real caches.
 
 ## Results
 
