@@ -16,8 +16,6 @@ collector_options=(-XX:+UseShenandoahGC -XX:+UnlockExperimentalVMOptions -XX:She
   # the cycle ends. A cycle must leave much more free than this, or the next one follows at once.
   # See journal/decisions/reader-heap-at-peak.md, also for why the heap has no huge pages.
   -XX:ShenandoahMinFreeThreshold=20 -XX:ShenandoahGarbageThreshold=10
-  # With the default margin, copying can exhaust its reserve, which stops all threads for 30 ms.
-  -XX:ShenandoahEvacWaste=1.8
   # By default the pacer stalls the event loops for 10 ms at a time even in cycles that end in time.
   -XX:ShenandoahPacingCycleSlack=50 -XX:ShenandoahPacingIdleSlack=10
   # The memory plan counts the whole heap anyway.

@@ -176,22 +176,6 @@ class FleetUpdatesTest {
   }
 
   @Test
-  void aWarmReaderSpreadsTheReadsOfManyHotSegmentsOverTicks() {
-    fixture.assignFleet(1);
-    SegmentVersion template = addObject("template", 100);
-    List<SegmentVersion> versions =
-        IntStream.range(0, 400).mapToObj(i -> fixture.copyObject("s" + i, 1, template)).toList();
-    versions.forEach(version -> {
-      var _ = fixture.applyRate(version, 100);
-    });
-
-    fixture.runTasks();
-    assertThat(fixture.readCount).isEqualTo(50);
-    fixture.runTicks(7);
-    assertThat(versions).allMatch(this::isCached);
-  }
-
-  @Test
   void pagesWhoseRoleHasEndedGiveWayAtOnce() {
     fixture = new CacheFixture(4 << 20, 4 << 20);
     LocalAssignment assignment = fixture.assignFleet(4, Map.of(), 0);

@@ -11,7 +11,6 @@ import io.roost.cache.policy.EvictionQueue;
 import io.roost.cache.policy.PageRanker;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
-import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,16 +43,6 @@ public final class Prefetcher {
 
   private static final int MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_PENDING_READS = 96;
-
-  /**
-   * A disk or a peer answers at once, so the reads in flight do not limit their rate. Unlimited, a
-   * change of members delays checks on all readers. See journal/decisions/reader-heap-at-peak.md.
-   */
-  private static final int MIN_READS_PER_TICK = 50;
-
-  /** A larger cache gets one read a tick for this much capacity, as its heap is larger too. */
-  private static final int CAPACITY_BYTES_PER_READ = 12 << 20;
-
   private static final int MAX_PACED_READ_BYTES = 1 << 20;
 
   /** The slowest pace, unless that would not read the cache's capacity in the time below. */
@@ -125,7 +114,6 @@ public final class Prefetcher {
   private final Function<CachedVersion, CompletableFuture<?>> openVersion;
   private int pendingBytes;
   private int pendingReadCount;
-  private int tickReadCount;
 
   /**
    * The time that the paced reads so far take at their pace. More may start while it is below 1.
@@ -258,7 +246,6 @@ public final class Prefetcher {
 
   public void startTick() {
     isPaused = false;
-    tickReadCount = 0;
     pacedTicks = Math.max(0, pacedTicks - 1);
   }
 
@@ -273,7 +260,7 @@ public final class Prefetcher {
           && pendingBytes < MAX_PENDING_BYTES
           && pendingReadCount < MAX_PENDING_READS
           && !jobs.isEmpty()
-          && mayStartRead(jobs.element())) {
+          && (isUrgent(jobs.element()) || pacedTicks < 1)) {
         Job job = jobs.remove();
         if (!job.key.version.isRemoved && !job.key.version.isDerivable && startNextRead(job)) {
           jobs.add(job);
@@ -311,17 +298,6 @@ public final class Prefetcher {
     if (jobsByKey.remove(job.key, job) && !version.hasFailedPrefetch()) {
       considerRole(version, job.key.role);
     }
-  }
-
-  /** A reader that has just started has no checks to delay, or none that would not miss. */
-  private boolean mayStartRead(Job job) {
-    LocalAssignment assignment = index.getAssignment();
-    return (isUrgent(job) || pacedTicks < 1)
-        && (tickReadCount
-                < Math.max(MIN_READS_PER_TICK, queue.getCapacityBytes() / CAPACITY_BYTES_PER_READ)
-            || job.rank == EvictionQueue.MAX_RANK
-            || assignment == null
-            || assignment.isCold());
   }
 
   private static boolean isUrgent(Job job) {
@@ -436,7 +412,6 @@ public final class Prefetcher {
     paceRead(job.priority, length);
     pendingBytes += length;
     pendingReadCount++;
-    tickReadCount++;
     version.pendingPrefetchCount++;
     var _ =
         read.whenComplete((_, failure) -> {
