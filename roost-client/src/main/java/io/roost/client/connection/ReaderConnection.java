@@ -405,12 +405,20 @@ final class ReaderConnection {
       // A busy reader serves its connections in turns.
       if (!endpoint.hasRespondedSince(nowNanos - 2 * getPingIntervalNanos())) {
         endpoint.markUnresponsive();
-      } else if (idleNanos < FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS) {
+      } else if (idleNanos < getFailoverDelayNanos(nowNanos)) {
         return;
       }
       // Repeating a count elsewhere can read gigabytes, so it has the longest timeout.
       pendingCalls.reportUnresponsive(idleNanos >= FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS / 2);
     }
+  }
+
+  /** Returns the longest idle time while other connections respond. It leaves time to fail over. */
+  private long getFailoverDelayNanos(long nowNanos) {
+    Call<?> earliest = pendingCalls.findEarliest();
+    return earliest == null
+        ? FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS
+        : Math.min(FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS, earliest.deadlineNanos - nowNanos);
   }
 
   void closeIfIdle() {

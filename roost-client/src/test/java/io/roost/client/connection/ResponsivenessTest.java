@@ -80,14 +80,33 @@ class ResponsivenessTest {
     });
   }
 
+  @Test
+  void silentConnectionMovesACallBeforeAShortTimeoutWhileAnotherGetsResponses() {
+    runWithPendingCheck(
+        1400,
+        check -> {
+          for (long elapsedMillis = 50; elapsedMillis <= 1100; elapsedMillis += 50) {
+            endpoint.recordResponse(getInstant(elapsedMillis - 1));
+            connection.checkTimeouts(getInstant(elapsedMillis));
+          }
+
+          assertThat(reportCount).isOne();
+          assertThat(endpoint.isResponsive()).isTrue();
+        });
+  }
+
   private long getInstant(long elapsedMillis) {
     return startNanos + MILLISECONDS.toNanos(elapsedMillis);
   }
 
   private void runWithPendingCheck(Consumer<Call<?>> test) {
+    runWithPendingCheck(600_000, test);
+  }
+
+  private void runWithPendingCheck(long timeoutMillis, Consumer<Call<?>> test) {
     eventLoops
         .submit(() -> {
-          long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(600_000);
+          long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
           Call<?> check = TestCalls.createCheck(0, 1, deadlineNanos, () -> ++reportCount > 0);
           connection.send(check, System.nanoTime());
           startNanos = System.nanoTime();
