@@ -50,7 +50,7 @@ final class PolicyCommand extends AdminCommand {
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description =
-          "Delete the segment this long after a collection first sees its last version with this setting, unless --max-removed-share is below 1. 0s means never.")
+          "Delete the segment this long after a collection first sees its last version with any such period, unless --max-removed-share is below 1. 0s means never.")
   @Nullable Duration expireAfter;
 
   @Option(
