@@ -89,7 +89,8 @@ The same arithmetic fits the collapse at `peak`, where 386-406 of 510 MiB remain
 | None | 46 | 55 | 79 |
 | None, and regions are collected from 10% garbage (66dca274) | 45 | 52 | 76 |
 
-The last one copies more, and six times in a whole run it exhausted the reserve for that, with pauses of 27-41 ms. So a cycle now plans to fill only 55% of the reserve.
+Six cycles of a whole run still degenerated, into pauses of 27-41 ms. I guessed that copying exhausted its reserve, and let a cycle plan for only 55% of it. That changed nothing, and is removed:
+the log shows that bursts of allocation use up the 22 MB that are free at the start.
 Mapping the AOT cache without relocation made 26 MB of it clean, but the resident size counts those too. Rejected.
 
 ## Standby copies are for hedges
@@ -118,5 +119,16 @@ The worst 10 s had a p99 of 2.5 ms in the burst, 6.4 in a restart, 13 after a zo
 
 What remained lasted 1-3 s, and began whenever the target changed. All readers then loaded 30-60 MB a second from their disks, ran 4-5 collections a second, and together took 22 cores instead of 12.
 No allocation site had over 4% of it. Prefetch had been limited to 96 reads in flight, which is a rate only at the store's 50 ms.
+
+**Rejected: at most 500 prefetches a second on a warm reader** (ef0a92d3, removed by b40177d3). One whole run each, with one seed; the p99 is that of the worst 10 s, in ms.
+
+| | Cold start: failed, until second | Publish peak | Restart | A zone dies | It returns |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 3d71b9d1 | 229,000, 20 | 25 | 6.4 | 13 | 30 |
+| With the limit | 556,000, 30 | 7.6 | 9.3 | 47 | 19 |
+| Without it, otherwise the same (b40177d3) | 173,000, 20 | 5.1 | 8.3 | 39 | 33 |
+
+The collections stayed as frequent, and lasted for more seconds. A new fleet is also "warm" before its first check, so the limit applied to its cold start; other builds ran during that run's first minutes, and
+[three idle runs](peak-benchmark.md) with the limit failed only 130,000-167,000. So the limit showed no gain, and I cannot show that it did harm.
 
 **A mistake.** I tried nine readers on 11 cores at 40,000 checks/s to save the machine. They never left their cold start in four minutes: cycles took 0.7 s, pauses up to 2.3 s, and clients failed over to readers without the data.
