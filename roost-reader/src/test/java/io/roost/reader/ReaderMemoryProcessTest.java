@@ -58,6 +58,7 @@ class ReaderMemoryProcessTest {
   private static final int CLIENT_COUNT = 16;
   private static final int MAX_ATTEMPT_COUNT = 30;
   private static final Pattern REFUSAL = Pattern.compile("-TRYAGAIN \\w+ retry_after_ms=(\\d+)");
+  private static final String REFUSAL_METRIC = "roost_request_errors_total{code=\"overloaded\"}";
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -101,7 +102,7 @@ class ReaderMemoryProcessTest {
         assertThat(sockets.getLast().executeCommand("PING")).isEqualTo("+PONG");
       }
       for (int round = 0; round < ROUND_COUNT; round++) {
-        assertThat(sendBatches(sockets)).isBetween(1, CONNECTION_COUNT - 1);
+        assertThat(sendBatches(reader, sockets)).isBetween(1, CONNECTION_COUNT - 1);
       }
       double unusedCacheBytes =
           readMetric(reader, "roost_cache_capacity_bytes")
@@ -223,12 +224,17 @@ class ReaderMemoryProcessTest {
   }
 
   /** Has a partial batch on all sockets at once, and returns how many batches were answered. */
-  private static int sendBatches(List<TextSocket> sockets) throws IOException {
+  private static int sendBatches(ManagedProcess reader, List<TextSocket> sockets)
+      throws IOException {
     int splitIndex = BATCH.length() - LAST_PART_LENGTH;
-    for (String part : List.of(BATCH.substring(0, splitIndex), BATCH.substring(splitIndex))) {
-      for (TextSocket socket : sockets) {
-        socket.sendText(part);
-      }
+    double initialRefusalCount = readMetric(reader, REFUSAL_METRIC);
+    for (TextSocket socket : sockets) {
+      socket.sendText(BATCH.substring(0, splitIndex));
+    }
+    // A reader that lags would otherwise find each batch whole in the kernel's buffers.
+    waitUntil(() -> readMetric(reader, REFUSAL_METRIC) > initialRefusalCount);
+    for (TextSocket socket : sockets) {
+      socket.sendText(BATCH.substring(splitIndex));
     }
     int answeredCount = 0;
     for (TextSocket socket : sockets) {
