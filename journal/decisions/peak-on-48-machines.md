@@ -140,29 +140,88 @@ The survivors take the load at once, but their misses keep rising. Refused check
 It collapsed in the same way, with 41% failed in the 45 s and the 25 s after them. The disks still had a backlog of 23,000 objects each, so that guess is weakened but not excluded.
 In that collapse, 25% of the allocation was the admission and routing of missed checks, 18% the fill plan's sweep and 12% the resolving of versions.
 
-## Run 3
+## Run 3: b40177d3
 
 Since run 2, the collector no longer runs back to back in a heap that is over 70% full, the disk fill yields to the event loops, a standby keeps its copies through a handover, and a full disk
-no longer reloads what new versions displace. These fixes are shown only with at most 9 readers and 200,000 segments on shared cores. One machine cannot answer these:
+no longer reloads what new versions displace. These fixes were shown only with at most 9 readers and 200,000 segments on shared cores. One machine cannot answer these:
 
 1. With a million segments and 48 readers, does the loss of a zone at the full rate still fail checks, and how soon is p99 back?
 2. How long do checks fail after a restart of all readers that share no cores, begun from a healthy fleet?
 
-It is one run, made only if the local runs no longer collapse. The 48 machines for drivers and shards keep their 4 cores, because in run 2's burst the median one had 1.2 idle and a quarter had under 1.
-So do the metadata shards their 6, of which the load used 4.0-4.7. The publishers get 4 instead of 6, and the monitor 2: 416 cores in all.
+It is one run of b40177d3 in run 2's layout, with `--seed 3107 --warm-up 120 --duration 480` and no profiler. It took 416 cores and 123 core-hours. The drivers' machines kept their 4 cores, because in run 2's burst a quarter had under 1 idle.
+No answer was wrong or stale, and peak RSS was 1,273 MiB. The run is invalid, because 4 counts failed; the two logged ones did so in the restart of all.
+
+**Both targets are missed.**
+
+1. A lost zone no longer collapses the fleet, but it fails 0.23% of the checks, and its return 0.36%. p99 was not back in the 50 s without the zone, and came back 85 s after its readers were started.
+2. After a restart of all, checks still failed when the run ended, 81 s after the last port opened: 1.0% in the last 10 s. Half of the checks failed in those 106 s.
+
+The comparison with run 2 is loose. This zone was killed, which closes its connections, and that one paused. The hosts took 0.2-0.4 of a reader's cores instead of 0.4-0.5.
+The disks held 7.0 of 10 GiB at the fault instead of 8.5, so their standby copies were incomplete in both runs.
+
+| Phase | Half, 90%, last of the machines, s | Limit | Why the last were last |
+| --- | --- | --- | --- |
+| Load | 115, 119, 132 | 19 s | The last loader also wrote the catalog. |
+| Start: port; ready | 7.6, 9.3, 11; 17, 17, 22 | 1 s; 2 s | Slower machines, with 0.9-1.6 cores of steal time |
+| Disk fill, until a disk holds one share | 283, 429, two not in 700 | 80 s | Not examined. The fill now yields to the event loops. |
+| The zone's return: port; ready | 7.5, 8.1, 8.3; 37, 39, 39 | 1 s; 2 s | No tail: all waited about 30 s to join. |
+| Restart of all: exit; port | 7.8, 11, 16; 15, 18, 26 | 0; 1 s | Two late exits |
+| The same: first member list; ready | 35, 36, 47; 52, 69, 92 | 2 s | Waiting for the planner, and then overload |
+
+| Phase | Seconds | p50, p99, ms | p99 of the worst 10 s | Limit: the echo's p50, p99 | Worst 10 s over the echo | Failed | Waited for the disk, the store |
+| --- | --- | --- | ---: | --- | ---: | ---: | --- |
+| Cold start and warm-up | 0-120 | 11, failed | failed | 4.8, 71 | | 2.0%, the last at 77 s | 2.0%, 0.18% |
+| Steady, just after that | 120-140 | 6.7, 111 | 122 | 4.8, 88 | 1.4 | 0 | 0.22%, 0.03% |
+| Campaign starts | 140-150 | 7.3, 85 | 85 | 5.2, 74 | 1.1 | 0 | 0.23%, 0.03% |
+| Publish peak, 241 versions/s | 160-220 | 7.3, 86 | 110 | 5.1, 68 | 1.6 | 0 | 0.21%, 0.02% |
+| Burst | 240-270 | 13, 122 | 143 | 8.6, 69 | 2.1 | 0 | 0.20%, 0.02% |
+| Steady | 270-325 | 6.2, 59 | 66 | 4.5, 45 | 1.5 | 0 | 0.22%, 0.01% |
+| A zone is killed | 325-375 | 14, 6,820 | 14,300 | 4.1, 80 | 179 | 0.23% | 2.7%, 0.16% |
+| It returns | 375-465 | 10, 8,290 | failed | 4.4, 78 | | 0.36%, the last at 454 s | 2.3%, 0.06% |
+| Recovered | 465-492 | 5.5, 45 | 49 | 4.1, 59 | 0.8 | 0 | 0.25%, 0.01% |
+| SIGTERM to all, each started when it has exited | 494-600 | | failed | 3.3, 53 | | 50% | 2.9%, 0.12% |
+
+In the phases without faults, readers answered 99.5-99.7% of the requests within 5 ms, so most of that tail still arises outside their request handling.
+
+| Mean cores of a reader's 4 | Event loops | Collector | Compiler | Cache, fill and fetch threads | Tunnels | Steal | Idle | Event loops waiting for a core | Disk busy |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Cold start, first 20 s | 0.52 | 0.08 | 0.55 | 0.76 | 1.24 | 0.45 | 0.33 | 1.18 | 15% |
+| Burst | 0.52 | 0.06 | 0.03 | 0.41 | 1.51 | 0.23 | 1.18 | 0.70 | 8% |
+| Steady | 0.42 | 0.08 | 0.02 | 0.50 | 1.45 | 0.26 | 1.20 | 0.59 | 10% |
+| Zone killed, 25-50 s (16 survivors) | 0.49 | 0.14 | 0.12 | 0.67 | 1.42 | 0.40 | 0.69 | 1.11 | 16% |
+| The returned zone, 35-75 s | 0.45 | 0.06 | 0.53 | 0.71 | 1.28 | 0.35 | 0.58 | 1.05 | 12% |
+| Restart of all, 18-66 s | 0.51 | 0.20 | 0.57 | 0.54 | 0.95 | 0.27 | 0.85 | 0.95 | 8% |
+
+| A survivor, per second | Before | 1-25 s after the kill | 25-50 s | 35-75 s after the return began |
+| --- | ---: | ---: | ---: | ---: |
+| Check requests answered | 10,900 | 16,300 | 16,700 | 11,300 |
+| Cache misses | 84 | 910 | 2,980 | 2,480 |
+| Disk reads; store reads for checks | 47; 3 | 458; 57 | 1,330; 45 | 634; 6 |
+| Pages evicted | 96 | 337 | 379 | 522 |
+| Refusals | 0 | 33 | 246 | 212 |
+| Collector's cores (0.69-0.87 in run 2's collapse) | 0.07 | 0.09 | 0.13 | 0.12 |
+
+Two defects appeared, and neither is fixed:
+
+- One reader stopped its disk writes for about 2 s after `IndexOutOfBoundsException: fromIndex < 0: -1`. By my reading, `VersionFill.skipKeys` can empty the keys of a fill that is already queued, and `KeyRange.takeRange` then finds none. I did not reproduce it.
+- While they stopped, 31 readers logged a `RejectedExecutionException` from `FillSession`, whose executor had ended before its connections.
 
 ## What stands between Roost and twice the limit
 
+The measurements are run 3's.
+
 | Gap | Measurement | Next step, untried |
 | --- | --- | --- |
-| A lost zone and a cold start end in a collapse that sustains itself | Above. In the cold start the compiler also takes 0.54 cores, and failures last 2 minutes. | Refuse a miss before it is routed, do not retry a refusal on a reader that lacks the data, and pause the fill plan and prefetch under overload. More collector threads than its two would only move the threshold. |
-| The worst 10 s are 2.0-3.0 times the echo's p99 (target 1.5) | In seconds 120-385 singles had a p99 of 121 ms, batches 173 and the echo 84. 4% of the calls were hedged. | Measure on machines without steal time first: the echo's own p99 is 8 times the 10 ms that users need. |
-| A reader's event loops wait for a core longer than they run | 0.56 against 0.37 cores, beside 1.3 of tunnels and 0.57 of background threads | Give the background threads a lower priority. |
-| A reader is ready after 14 s (limit 2), and restarts in 63 s | 4-5 s of warm-up, 3 s for the snapshot and 4 s to join run in turn. Handovers take 25-30 s each. | Load the snapshot during the warm-up, and restart a zone's readers several at a time. |
-| The disks fill in 262 s (limit 80) | The store served 11,000-19,000 of its 20,000 GET/s. | Fewer, larger reads |
+| A few survivors carry a lost zone's misses | The first failures were refusals of store reads. In seconds 25-50 after the kill, 4 of the 32 survivors had 58% of the misses. The median had 1,160 misses/s and the worst 16,000. | Repeat with full disks, and spread the missing ranges over more survivors. |
+| Plans spread slowly under load | The killed zone held the planner. Its successor took over in 4 s, but was one of those four, with 0.2 idle cores. The first list without the zone came 39 s after the kill, and only 8 survivors logged one. The list with the returned zone took 15 s to reach all, against 0.4 s at the start. | Find what delays a plan, and take checks off the planner. |
+| A restart of all is far slower than a cold start | Half of the ports were open 20 s before half of the readers had a member list, and 73-89% of the checks failed meanwhile. Three readers became the planner within 24 s. Then readers refused 5,500 requests/s each while the compiler took 0.57 cores. The cold start, whose fleet had formed before the traffic, was under 1% after 20 s. | Form the fleet before admitting checks, and shed them more cheaply until the code is compiled. |
+| A returned zone takes its share while cold | 1.2% failed in the 10 s in which it became ready. The four readers with the most refusals were all in it. | Move its ranges more slowly while they miss. |
+| The burst and the publish peak are 2.1 and 1.6 times the echo's p99 (target 1.5) | The event loops wait for a core longer than they run, beside 1.5 cores of tunnels. | Measure on machines without tunnels and steal time: the echo's own p99 is 5-9 times the 10 ms that users need. |
+| A reader is ready after 17 s (limit 2), and restarted in 63 s in run 2 | The warm-up, the snapshot and the join run in turn. | Load the snapshot during the warm-up, and restart a zone's readers several at a time. |
+| The disks fill in 283 s (limit 80) | The store served 7,000-12,000 of its 20,000 GET/s in the warm phases. | Fewer, larger reads |
 | 70% of the requests cross zones | A tenant's range has one serving replica. | It costs money, but no time here: the zones had no delay. |
 
-Not measured: a run without disks, with writers, with unshrunk caches, or of 0.5.0.
+Not measured: a run without disks, with writers, with unshrunk caches, or of 0.5.0; nor, in run 3, a paused zone or a rolling restart.
 
 ## Loading the snapshot
 
