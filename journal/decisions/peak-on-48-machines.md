@@ -201,10 +201,10 @@ In the phases without faults, readers answered 99.5-99.7% of the requests within
 | Refusals | 0 | 33 | 246 | 212 |
 | Collector's cores (0.69-0.87 in run 2's collapse) | 0.07 | 0.09 | 0.13 | 0.12 |
 
-Two defects appeared, and neither is fixed:
+Two defects appeared:
 
-- One reader stopped its disk writes for about 2 s after `IndexOutOfBoundsException: fromIndex < 0: -1`. By my reading, `VersionFill.skipKeys` can empty the keys of a fill that is already queued, and `KeyRange.takeRange` then finds none. I did not reproduce it.
-- While they stopped, 31 readers logged a `RejectedExecutionException` from `FillSession`, whose executor had ended before its connections.
+- One reader stopped its disk writes for about 2 s after `IndexOutOfBoundsException: fromIndex < 0: -1`. `VersionFill.skipKeys` had emptied the keys of a fill that was already queued. That is fixed, and `WriteThroughTest.aWaitingFillEndsWhenItsLastPagesAreWrittenThrough` failed before. Run 2's logs have it too.
+- While they stopped, 31 readers logged a `RejectedExecutionException` from `FillSession`, whose executor had ended before its connections. That is not fixed.
 
 ## What stands between Roost and twice the limit
 

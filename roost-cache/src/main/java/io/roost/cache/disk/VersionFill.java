@@ -103,7 +103,8 @@ final class VersionFill {
       planKeys(pages);
     } else if (!derivableKeys.isEmpty()) {
       deriveRange(KeyRange.takeRange(derivableKeys, pages, MAX_DERIVED_LENGTH));
-    } else {
+    } else if (!missingKeys.isEmpty()) {
+      // skipKeys may have removed the last keys while this fill waited.
       readRange(KeyRange.takeRange(missingKeys, pages, MAX_READ_LENGTH));
     }
     if (derivableKeys.isEmpty()) {

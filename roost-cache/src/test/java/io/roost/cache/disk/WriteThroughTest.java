@@ -9,6 +9,7 @@ import io.roost.cache.load.PageRequest;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.storage.SegmentVersion;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +49,26 @@ final class WriteThroughTest {
 
     assertThat(disk.storeReadBytes)
         .hasValueLessThan(version.object().length() - request.getLength());
+    assertThat(disk.countMisses(version)).isZero();
+  }
+
+  @Test
+  void aWaitingFillEndsWhenItsLastPagesAreWrittenThrough() {
+    // The budget allows three of the four reads, and then only writing through.
+    disk.writeBytesPerSecond = MIB;
+    disk.startTier(8 * MIB);
+    disk.advanceClock(Duration.ofSeconds(2));
+    SegmentVersion version = disk.publishSegment("large", 3500);
+    disk.tier.onSegmentChange("large");
+    disk.fillUntil(() -> disk.tier.getStatistics().usedBytes() > 5 * MIB / 2);
+
+    List<PageEntry> pages = listPages(version);
+    disk.writeThrough(
+        new PageRequest(
+            version, pages.subList(pages.size() * 3 / 4, pages.size()), Priority.CHECK));
+    disk.finishFill();
+
+    assertThat(disk.tier.getStatistics().failureCounts().values()).allMatch(count -> count == 0);
     assertThat(disk.countMisses(version)).isZero();
   }
 
