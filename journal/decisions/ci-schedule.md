@@ -22,3 +22,6 @@ The estimate is 30 + 410 + 292 + 174 = 906 s, plus the contention between `verif
 The fleet check then ends at about the same time as the last lane, so a further gain must shorten both.
 
 **A wrong guess.** `SlowClientTest`'s 83 s looked like the cost of sending 90 MB through a small socket buffer. It takes the same time on two busy cores.
+
+**Result.** b40177d3 took 1,014 s: `verify` ended after 488, the fault check took 339, and the last checks 185.
+One test failed in that run, because `ReaderMemoryProcessTest` assumed that the reader had read 600 partial batches by the time that the last was sent. It now waits for the first refusal.

@@ -36,6 +36,7 @@ The other expected failures in `tools/known-issues` show the [assumptions](../..
 | --- | --- | --- |
 | The loss of a zone or a start at the peak rate; `dense`; other clients' slow checks; a slow export; `@latest`; a writer's `/healthz` | They depend on the machine's speed | `roost bench` and its scenarios, except the last |
 | Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
+| A stopping reader logs an exception | It was found last, and only in the logs of `peak` | |
 | Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
 | `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
 | A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |

@@ -57,7 +57,7 @@ With the whole `peak-local` on the 19 cores that a busy machine gave it, c573d3e
 ## The whole `peak-local`, 9084b381
 
 One run on the same VM, now idle: `--scale peak-local --seed 3031 --warm-up 100 --duration 200 --echo-duration 3 --scenario kill:zone@262+60`.
-Of 61 million verified checks none was wrong or stale. 535,000 failed in the first 30 s, and none later. [The plot](../../docs/peak-local.svg) shows each second.
+Of 61 million verified checks none was wrong or stale. 535,000 failed in the first 30 s, and none later. [The plot](peak-local-9084b381.svg) shows each second.
 
 | Phase | p50 of its 10 s periods, ms | p99 of the worst 10 s, ms | Why |
 | --- | ---: | ---: | --- |
@@ -126,7 +126,7 @@ No allocation site had over 4% of it. Prefetch had been limited to 96 reads in f
 | --- | --- | ---: | ---: | ---: | ---: |
 | 3d71b9d1 | 229,000, 20 | 25 | 6.4 | 13 | 30 |
 | With the limit | 556,000, 30 | 7.6 | 9.3 | 47 | 19 |
-| Without it, otherwise the same (b40177d3) | 173,000, 20 | 5.1 | 8.3 | 39 | 33 |
+| Without it, otherwise the same (b40177d3, [plot](../../docs/peak-local.svg)) | 173,000, 20 | 5.1 | 8.3 | 39 | 33 |
 
 The collections stayed as frequent, and lasted for more seconds. A new fleet is also "warm" before its first check, so the limit applied to its cold start; other builds ran during that run's first minutes, and
 [three idle runs](peak-benchmark.md) with the limit failed only 130,000-167,000. So the limit showed no gain, and I cannot show that it did harm.
