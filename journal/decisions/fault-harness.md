@@ -464,6 +464,28 @@ The recorder's checker finds all 34 errors that it plants in a record, at least 
 | Rates, durations, seeds and limits in `.ci/checks` | Unchanged |
 | The simulation exempted its 1,000-reader run from `TIGHT_CACHE_MISSES` | **Weaker.** The [reason](misses-above-the-bound.md#1000-readers) is sound, but the run was left without any required bound on misses. It is now bounded by the share of first checks. |
 
+### The final run
+
+A second model, which wrote none of the product or the tests, ran both tests side by side on eabb9f57, once, with seed 733901 on 32 cores. **Neither found a violation.**
+`fault-test --tls --duration 15m --rate 15000` checked 15,469,652 answers and 2,290 publishes through 1,053 faults of 86 kinds, and a final kill of every process.
+The recorder, with phases of 300 s, checked 26.2 million ids and 12,103 acknowledged loads through 266 faults: 84 of readers, 60 of disks, 58 of writers and 64 of the store. Its checker found all 34 planted errors.
+
+| Records, with 0 violations in each cell | `roost fault-test` | Recorder |
+| --- | --- | --- |
+| Split batches | 23,543, of which 359 met two versions | 154,026, with 17,911 further rounds |
+| Merged checks | 4,336,432 | 6,242,129 |
+| Disk tier | 117 faults; readers logged six kinds of failure, a full disk included | 653,984 reads; 375,784 answers within 20 s of damage |
+| `@latest` | 1,074 | 62,131 |
+| Event time | 801 calls | 144,377 answers |
+| Restores | 14 | 2, with 34 histories, 262,895 later answers and 970 queries with lost tags |
+| Token rights | 14,877 forbidden requests | 85,502 without a right, 30,742 with it, 62,502 with a changing token |
+
+It first reviewed the two corrections of the recorder's checker. The number of a gap's entry is undocumented, and the rule still demands one exact number, so it is not weaker.
+The rule for `guard_refused` follows the manual, but was **too wide**: it also accepted the refusal of a removal that a later addition supersedes, whose result is not empty. That was fixed before the run.
+
+The run does not cover later commits, such as the fix of the disk fill in 23b6da80, more than four readers, latency, or the scenarios `outage`, `lossy` and `fleet`. It has no network cut between writers,
+and no TLS or clock jump in the checks of per-segment rights, expiry and update retention. The last row of the first table also remains uncovered.
+
 ## Exact rules in 0.6.0
 
 The details behind docs/guarantees.md.
