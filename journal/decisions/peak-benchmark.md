@@ -108,7 +108,7 @@ Start with that rate: it shows the collector's cost and the failing restart whil
 
 ## Commit 973fdd3f
 
-It has the fixes of the heap, the disk tier, the client and [placement](tenants-by-range.md), which these runs measure only together. [Benchmarks](../../docs/benchmarks.md#peak-target) has the command and the phases.
+It has the fixes of the heap, the disk tier, the client and [placement](tenants-by-range.md), which these runs measure only together. The options were `--warm-up 100 --duration 270 --echo-duration 3 --scenario rolling-restart:2@252 --scenario kill:zone@335+30`.
 Three runs alternated with a37d18da on one idle 32-core VM, on data that a37d18da had loaded. That commit got a warm-up of 60 s and 20 s more, never left its cold start, and was killed after 180 s without a report.
 
 | | Seed 8841 | 8842 | 8843 |
@@ -117,6 +117,8 @@ Three runs alternated with a37d18da on one idle 32-core VM, on data that a37d18d
 | Start of the first 10 s with a p99 under 10 ms | 60 | 60 | 50 |
 | Cores of the readers, and of the drivers | 16.0, 6.5 | 17.2, 6.2 | 17.0, 6.3 |
 | Readers' CPU time per check, µs | 78 | 83 | 82 |
+| p99 of the worst 10 s, ms: steady, campaign starts, publish peak, burst | 5.1, 5.1, 7.6, 6.0 | 6.6, 6.2, 7.1, 7.0 | 6.6, 5.1, 7.3, 10.1 |
+| The same in the rolling restart, and after the kill | 45, 416 | 14, 1,999 | 60, 614 |
 | Steady: misses, and store reads, per check | 0.12%, 0.001% | 0.13%, 0.001% | 0.14%, 0.001% |
 | Rolling restart | 0.93%, 0.001% | 0.47%, 0.001% | 0.94%, 0.003% |
 | Its p99 over all 83 s, ms | 10.6 | 7.0 | 13.3 |
@@ -125,6 +127,79 @@ Three runs alternated with a37d18da on one idle 32-core VM, on data that a37d18d
 - The steady p99 is 1.0-1.2 times that of the echo under load.
 - A restart takes about 36 s a reader, with the 12 s of its two moves in steps. It does not raise the store's reads, but misses of memory rise by 0.3-0.8 points. Three, one and three of its 10 s windows exceeded 10 ms. I did not profile them.
 - After the zone's loss the standbys answer from their disks, and two windows have a p99 of 230-1,800 ms. The five failures were a full `checks` budget. The runs ended before the zone had returned.
+
+## Commit 6454db3b beside 6f2a82e1
+
+A cold start, and a zone's loss and return while the fleet still warms: `--warm-up 115 --duration 5 --echo-duration 3 --scenario kill:zone@60+35`, with disks and seeds 9101-9103.
+The commits alternated on one 32-core VM, on data that 6454db3b had loaded. **6454db3b has a limit on prefetches that b40177d3 removes.** All runs were valid, with no wrong or stale answer in 22-23 million checks each.
+The zone's last port opened in seconds 100-102. The host was contended, most in the last run, which is kept.
+
+| p99 in ms (failed checks) of the 10 s until second | 6f2a82e1: 9101 | 9102 | 9103 | 6454db3b: 9101 | 9102 | 9103 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 10 | inf (204,308) | inf (274,092) | inf (303,750) | inf (164,672) | inf (128,641) | inf (147,085) |
+| 20 | 2,425 (6,897) | inf (112,237) | 4,063 (14,295) | 397 (151) | 375 (11) | 289 (80) |
+| 30 | 1,139 (85) | 5,636 (15,946) | 155 | 59 | 36 | 49 |
+| 40 | 41 | 1,360 (42) | 133 | 46 | 51 | 52 |
+| 50 | 11.7 | 107 | 16.2 | 16.5 | 33 | 15.4 |
+| 60 | 35 | 21 | 25 | 6.1 | 10.0 | 52 |
+| 70, after the kill | 1,032 (1,229) | 354 | 317 | 64 | 70 | 57 |
+| 80 | 70 | 32 | 196 | 14.0 | 5.9 | 76 |
+| 90 | 91 | 12.5 | 7.6 | 19.5 | 3.5 | 87 |
+| 100 | 39 | 13.0 | 9.3 | 5.7 | 4.2 | 31 |
+| 110, after the return | 1,802 | 1,548 | 208 | 33 | 14.4 | 172 |
+| Seconds 115-120; the report prints no line for 120 | 371 | 132 | 140 | 6.5 | 5.1 | 110 |
+| First 30 s: failed checks | 242,343 | 574,409 | 365,614 | 167,182 | 129,520 | 147,307 |
+| First 30 s: misses | 33% | 39% | 30% | 14% | 11% | 12% |
+| Fault, seconds 60-120: p99 of the worst 10 s, ms | 1,810 | 1,548 | 348 | 64 | 70 | 174 |
+| Its misses | 15.7% | 10.0% | 10.4% | 6.3% | 5.4% | 6.1% |
+| Its failed checks | 1,232 | 0 | 0 | 0 | 0 | 0 |
+| p99 within 10 ms from its second (target 30) | **never** | **never** | **never** | **47** | **45** | **never** |
+| The loaded echo's p99 in seconds 115-120, ms | 8.9 | 4.4 | 5.3 | 4.4 | 4.3 | 8.4 |
+| Readers' cores in those seconds | 19.5 | 22.0 | 22.0 | 16.5 | 15.3 | 17.5 |
+| Seconds that the vCPUs waited for the host | 123 | 37 | 1 | 127 | 11 | 518 |
+
+The progress lines count fewer failures than the report's "First 30 s", by up to 30%; I did not examine why.
+
+## Commit b40177d3
+
+[Benchmarks](../../docs/benchmarks.md#peak-target) has the command and each phase's worst 10 s. Six runs alternated without and with disks on one 32-core VM, whose vCPUs waited 10-15 s a run for the host.
+None was repeated or dropped. All were valid: each verified 69-70 million checks and 15,000 probes, with no wrong or stale answer, and none of the 56-57 million checks after the warm-up failed.
+
+| | Disks: 9201 | 9202 | 9203 | No disks: 9201 | 9202 | 9203 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| p50 after the warm-up, ms | 0.32 | 0.32 | 0.33 | 0.31 | 0.31 | 0.32 |
+| p99 | 2.9 | 3.0 | 3.6 | 2.6 | 2.8 | 2.9 |
+| p99.9 | 8.6 | 8.4 | 24 | 47 | 62 | 58 |
+| Maximum | 200 | 244 | 395 | 258 | 363 | 367 |
+| The loaded echo's p99, and p99.9 | 3.2, 6.0 | 3.2, 5.9 | 3.4, 6.1 | 2.6, 5.5 | 2.6, 5.3 | 2.7, 5.3 |
+| Cores of the readers, and of the drivers | 8.5, 7.5 | 8.6, 7.3 | 9.0, 7.6 | 7.5, 7.5 | 7.6, 7.5 | 7.6, 7.5 |
+| Readers' CPU time per check, µs | 41.4 | 41.8 | 43.5 | 36.5 | 37.1 | 36.8 |
+| Peak RSS, and cache, MiB | 488, 192 | 488, 189 | 487, 192 | 488, 202 | 489, 172 | 487, 202 |
+| Store requests/s | 815 | 806 | 827 | 834 | 906 | 839 |
+| First 30 s: failed checks | 123,304 | 118,895 | 112,772 | 132,489 | 197,319 | 177,010 |
+| p99 of seconds 10-20, 20-30 and 30-40, ms | 721, 13.3, 10.9 | 193, 10.0, 7.0 | 15.5, 13.7, 9.6 | 6.1, 2.8, 3.2 | 268, 3.3, 3.1 | 5.6, 3.2, 2.8 |
+| Steady: misses, and store reads, % of checks | 0.06, 0.001 | 0.09, 0.001 | 0.07, 0.001 | 0.04, 0.03 | 0.06, 0.04 | 0.07, 0.03 |
+| Campaign starts | 0.42, 0.001 | 0.94, 0.002 | 1.11, 0.001 | 0.39, 0.03 | 0.21, 0.05 | 0.63, 0.04 |
+| Publish peak | 0.26, 0.001 | 0.23, 0.002 | 0.15, 0.002 | 0.11, 0.04 | 0.17, 0.06 | 0.11, 0.05 |
+| Burst | 0.52, 0.000 | 0.21, 0.000 | 0.26, 0.000 | 0.40, 0.03 | 0.25, 0.06 | 0.12, 0.03 |
+| One reader restarts | 0.11, 0.002 | 0.12, 0.002 | 0.15, 0.002 | 0.11, 0.06 | 0.08, 0.07 | 0.15, 0.07 |
+| A zone is killed and returns | 0.47, 0.006 | 0.58, 0.010 | 0.96, 0.020 | 0.54, 0.33 | 0.55, 0.36 | 0.47, 0.26 |
+| Seconds of the restart | 46 | 46 | 46 | 33 | 33 | 32 |
+| p99 of seconds 270-280, ms; the kill is at 278 | 2.2 | 2.5 | 3.6 | 4.4 | 8.4 | 22.4 |
+| 280-290 | 8.6 | 12.4 | 47.4 | 4.1 | 4.8 | 3.6 |
+| 290-300 | 3.4 | 3.0 | 3.2 | 1.3 | 1.8 | 1.9 |
+| 300-310 | 1.7 | 1.8 | 2.3 | 1.6 | 1.5 | 1.7 |
+| 310-320 | 1.6 | 1.9 | 2.5 | 1.8 | 2.0 | 2.3 |
+| 320-330; the last port opens at 323 | 6.1 | 4.2 | 18.6 | 7.5 | 3.8 | 8.4 |
+| 330-340 | 3.1 | 3.3 | 3.1 | 4.3 | 3.2 | 4.2 |
+| The run's worst 10 s, and its first second | 8.8, 278 | 12.5, 277 | 52.5, 275 | 14.7, 323 | 15.4, 278 | 26.6, 321 |
+| p99 within 10 ms from this second after the kill (target 30) | 0 | 6 | **48** | **48** | 1 | **48** |
+
+- The three misses end 3 s after the zone's last port opens, so they are from its return. In seconds 12-42 after the kill, every progress line of every run is within 3.5 ms.
+- Disks do not lower the p99 at this scale, where under 0.4% of a phase's checks read the store without them. They lower the p99.9 from 47-62 to 8-24 ms, and cost a core.
+- Only one reader restarts, so that the zone's loss fits into the run. 973fdd3f's runs restarted two, and no run here restarts all nine in turn.
+- In the runs with disks and seeds 9201 and 9203, the fault's phase lasted until the end of the run.
+- The comparison above kills the zone at second 60, on another commit and a contended host. I did not separate these three causes of its higher latency.
 
 ## Writers starve the fleet after their start
 
