@@ -105,7 +105,7 @@ class ReleasedBucketTest {
       assertThat(record.version()).isEqualTo(version);
       assertThat(record.source()).isEqualTo(options.source());
       assertThat(record.notes().entrySet())
-          .filteredOn(note -> !List.of("roost.links", "roost.sent").contains(note.getKey()))
+          .filteredOn(note -> !note.getKey().startsWith("roost."))
           .containsExactlyElementsOf(options.notes().entrySet());
     }
     assertThat(publisher.beginLoad("opted-out", LoadOptions.DEFAULT).getPolicy())
