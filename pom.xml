@@ -5,7 +5,7 @@
 
   <groupId>io.roost</groupId>
   <artifactId>roost-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Exact set queries over Roaring-style objects in an S3-compatible store</description>
 

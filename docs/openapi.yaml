@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Roost
-  version: 0.6.0
+  version: 0.7.0
   description: >-
     Exact set queries over segments of unsigned 32-bit ids. Authenticated responses name the store in the header
     Roost-Store-Id or Roost-Store-Fingerprint. A request whose header names another store gets 503 store_unavailable.

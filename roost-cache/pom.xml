@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.roost</groupId>
     <artifactId>roost-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
 
   <artifactId>roost-cache</artifactId>
