@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import MISSING, dataclass, field, fields, is_dataclass, replace
+from enum import Enum
 from types import UnionType
 from typing import Any, Generic, Literal, TypeVar, cast, get_args, get_origin
+from urllib.parse import quote_plus
 
 from ._versions import SavedVersions
 
@@ -37,6 +39,16 @@ class Call(Generic[T]):
     def as_cleanup(self) -> "Call[T]":
         """Return the call with one short attempt, because its caller has already given up."""
         return replace(self, uses_check_timeout=True, is_retried=False)
+
+
+def encode_parameter(value: object) -> str:
+    """Return `value` for a URL's query. httpx 0.27.0 would leave a percent sign unescaped."""
+    if isinstance(value, Enum):
+        value = value.value
+    if isinstance(value, bool):
+        return "true" if value else "false"
+    # Most of an expression's characters stay unescaped, which keeps a wide one within a URL.
+    return quote_plus(value if isinstance(value, str) else str(value), safe=":@=(),")
 
 
 def parse_value(expected: type[T], value: Any) -> T:

@@ -11,7 +11,7 @@ from typing import Any, Generic, TypeVar
 import httpx
 
 from ._addresses import AddressSelector
-from ._call import Call, Service, parse_value
+from ._call import Call, Service, encode_parameter, parse_value
 from ._keepalive import enable_keepalive
 from ._retries import Retries
 from ._upload import FileChangedError, Upload
@@ -320,10 +320,11 @@ class Exchange(Generic[T]):
             headers["Roost-Timeout-Ms"] = str(min(math.ceil(self._timeout.read * 1000), 2**31 - 1))
         if isinstance(content, Upload):
             headers["Content-Length"] = str(content.length)
+        parameters = self._parameters | self._call.get_attempt_parameters()
+        query = "&".join(f"{name}={encode_parameter(value)}" for name, value in parameters.items())
         arguments = {
             "method": self._call.method,
-            "url": url + self._call.path,
-            "params": self._parameters | self._call.get_attempt_parameters(),
+            "url": url + self._call.path + (query and f"?{query}"),
             "json": self._json,
             "headers": headers,
             "timeout": self._timeout,

@@ -33,13 +33,14 @@ def warm(expression: str, *, seconds: int = 600) -> Call[Result[WarmStatus]]:
 
 def get_segment(segment: str) -> Call[SegmentVersion]:
     """Return the version that a reader serves, which may be 2 s old."""
+    segment = check_segment_name(segment)
 
     def parse_segment(body: Any) -> SegmentVersion:
         version, tag = body["versions"][segment], body.get("version_tags", {}).get(segment, "")
         return SegmentVersion(segment, version, parse_value(int, body["count"]), tag)
 
     # Unlike /v1/segments/NAME, a count takes a minimum version. Both read only the catalog.
-    return Call("reader", "GET", "/v1/count", parse_segment, expression=check_segment_name(segment))
+    return Call("reader", "GET", "/v1/count", parse_segment, expression=segment)
 
 
 def split(

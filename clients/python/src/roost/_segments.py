@@ -88,12 +88,13 @@ def freeze_query(segment: str, expression: str, options: LoadOptions = _DEFAULT)
 
 def roll_back_segment(segment: str, version: int, options: LoadOptions = _DEFAULT) -> Load:
     """Publish a copy of the retained `version`, without any ids that were added after it."""
+    options = _remove_input_options(options, "roll_back_segment")
     return _create_load("POST", segment, "/rollback", options, version=version)
 
 
 def delete_segment(segment: str, options: LoadOptions = _DEFAULT) -> Load:
     """Publish a tombstone, so that queries on the segment fail."""
-    return _create_load("DELETE", segment, "", options)
+    return _create_load("DELETE", segment, "", _remove_input_options(options, "delete_segment"))
 
 
 def get_history(
@@ -121,6 +122,12 @@ def get_id_history(
     segment: str, id: int, *, limit: int = 100, max_version: int | None = None
 ) -> Call[IdHistory]:
     """Return the loads that named `id` or replaced all ids, in their latest `limit` versions."""
+
+    def get_newest_version(history: IdHistory) -> tuple[dict[str, int], dict[str, str]]:
+        # An `unknown` entry says nothing about `id`, and may be a lost version.
+        versions = (entry.version for entry in history.entries if entry.action != "unknown")
+        return map_version(segment, max(versions, default=0), "")
+
     return Call(
         "writer",
         "GET",
@@ -131,6 +138,7 @@ def get_id_history(
             None if body["next_cursor"] is None else int(body["next_cursor"]),
         ),
         {"id": check_id(id), "limit": limit, "cursor": max_version},
+        get_result_versions=get_newest_version,
     )
 
 
@@ -168,7 +176,17 @@ def cancel_load(segment: str, load_id: str) -> Call[SegmentVersion | None]:
 def _create_load(
     method: str, segment: str, suffix: str, options: LoadOptions, **parameters: Any
 ) -> Load:
-    return Load(segment, method, _format_path(segment, suffix), options, parameters)
+    return Load(
+        check_segment_name(segment), method, _format_path(segment, suffix), options, parameters
+    )
+
+
+def _remove_input_options(options: LoadOptions, method_name: str) -> LoadOptions:
+    """A load without an input has no guard that `allow_empty` or `allow_removals` could lift."""
+    for name in ("expect_rows", "as_of"):
+        if (value := getattr(options, name)) is not None:
+            raise ValueError(f"{method_name} has no input, so {name} must be None, got {value}")
+    return replace(options, allow_empty=None, allow_removals=None)
 
 
 def _format_path(segment: str, suffix: str) -> str:

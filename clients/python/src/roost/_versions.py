@@ -111,9 +111,10 @@ def list_unpinned_names(expression: str) -> list[str]:
 
 
 def check_segment_name(segment: str) -> str:
+    """Return a plain `str`, because a subclass such as an enum may format as other text."""
     if not _SEGMENT_NAME.fullmatch(segment):
         raise ValueError(f"segment must match {_SEGMENT_NAME.pattern}, got {segment!r}")
-    return segment
+    return str.__str__(segment)
 
 
 def map_version(segment: str, number: int, tag: str) -> tuple[dict[str, int], dict[str, str]]:
