@@ -10,17 +10,25 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Answers GET and HEAD requests for objects and listings. */
 final class ReadHandler {
   private static final int MAX_KEYS = 1000;
 
+  /** Keeps the token of an empty first page from being empty. */
+  private static final String TOKEN_PREFIX = "after:";
+
   private final BlobStore blobs;
   private final ObjectRepository repository;
+  private final FaultInjector injector;
 
-  ReadHandler(BlobStore blobs, ObjectRepository repository) {
+  ReadHandler(BlobStore blobs, ObjectRepository repository, FaultInjector injector) {
+    this.injector = injector;
     this.blobs = blobs;
     this.repository = repository;
   }
@@ -104,7 +112,7 @@ final class ReadHandler {
     }
   }
 
-  /** Serves both versions of ListObjects. A continuation token is the last name returned. */
+  /** Serves both versions of ListObjects. A continuation token holds the last name returned. */
   private S3Response listObjects(S3Request request) {
     String bucketPath = request.getPath();
     String prefix = request.getParameter("prefix");
@@ -112,7 +120,7 @@ final class ReadHandler {
     boolean isVersion2 = request.hasParameter("list-type");
     String lastName =
         request.hasParameter("continuation-token")
-            ? request.getParameter("continuation-token")
+            ? request.getParameter("continuation-token").replaceFirst(TOKEN_PREFIX, "")
             : request.getParameter(isVersion2 ? "start-after" : "marker");
     long maxKeys = MAX_KEYS;
     if (request.hasParameter("max-keys")) {
@@ -129,8 +137,18 @@ final class ReadHandler {
 
     NavigableMap<String, Blob> objects = blobs.getBlobs(bucketPath + prefix);
     Map.Entry<String, Blob> entry = objects.higherEntry(bucketPath + lastName);
+    long pageLength = maxKeys;
+    boolean endsEarly = false;
+    if (isVersion2 && injector.getSettings().returnsShortPages()) {
+      long availableCount =
+          Stream.iterate(entry, Objects::nonNull, next -> objects.higherEntry(next.getKey()))
+              .limit(maxKeys)
+              .count();
+      pageLength = ThreadLocalRandom.current().nextLong(availableCount + 1);
+      endsEarly = pageLength > 0 && ThreadLocalRandom.current().nextBoolean();
+    }
     int keyCount = 0;
-    while (entry != null && keyCount < maxKeys) {
+    while (entry != null && keyCount < pageLength) {
       Blob object = entry.getValue();
       String name = object.key().substring(bucketPath.length());
       int delimiterIndex = delimiter.isEmpty() ? -1 : name.indexOf(delimiter, prefix.length());
@@ -153,9 +171,9 @@ final class ReadHandler {
       }
       lastName = name;
     }
-    boolean isTruncated = entry != null && keyCount > 0;
+    boolean isTruncated = entry != null && maxKeys > 0 && !endsEarly;
     if (isTruncated && isVersion2) {
-      xml.add("NextContinuationToken", lastName);
+      xml.add("NextContinuationToken", TOKEN_PREFIX + lastName);
     } else if (isTruncated) {
       xml.add("NextMarker", encoder.apply(lastName));
     }

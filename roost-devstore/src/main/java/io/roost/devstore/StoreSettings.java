@@ -7,6 +7,8 @@ package io.roost.devstore;
  * @param bytesPerSecond the bandwidth of one connection
  * @param clockOffsetMillis what the store's clock adds to the system clock
  * @param syncsWrites whether acknowledged writes survive a power loss. They survive a kill anyway.
+ * @param returnsShortPages whether each page of a listing has a random length, which may be 0, and
+ *     a page that has keys may report the end too early
  */
 public record StoreSettings(
     int minLatencyMillis,
@@ -17,9 +19,11 @@ public record StoreSettings(
     int prefixReadsPerSecond,
     int prefixWritesPerSecond,
     long clockOffsetMillis,
-    boolean syncsWrites) {
+    boolean syncsWrites,
+    boolean returnsShortPages) {
   /** No added latency and no limits. */
-  public static final StoreSettings UNLIMITED = new StoreSettings(0, 0, 0, 0, 0, 0, 0, 0, true);
+  public static final StoreSettings UNLIMITED =
+      new StoreSettings(0, 0, 0, 0, 0, 0, 0, 0, true, false);
 
   /** 20-80 ms a request and 90 MB/s a connection, without rate limits. */
   public static final StoreSettings DEFAULT =
@@ -49,7 +53,8 @@ public record StoreSettings(
         prefixReadsPerSecond,
         prefixWritesPerSecond,
         clockOffsetMillis,
-        syncsWrites);
+        syncsWrites,
+        returnsShortPages);
   }
 
   public StoreSettings withBandwidth(long byteRate) {
@@ -62,7 +67,8 @@ public record StoreSettings(
         prefixReadsPerSecond,
         prefixWritesPerSecond,
         clockOffsetMillis,
-        syncsWrites);
+        syncsWrites,
+        returnsShortPages);
   }
 
   public StoreSettings withRateLimits(int readRate, int writeRate) {
@@ -75,7 +81,8 @@ public record StoreSettings(
         prefixReadsPerSecond,
         prefixWritesPerSecond,
         clockOffsetMillis,
-        syncsWrites);
+        syncsWrites,
+        returnsShortPages);
   }
 
   public StoreSettings withPrefixRateLimits(int readRate, int writeRate) {
@@ -88,7 +95,8 @@ public record StoreSettings(
         readRate,
         writeRate,
         clockOffsetMillis,
-        syncsWrites);
+        syncsWrites,
+        returnsShortPages);
   }
 
   public StoreSettings withClockOffset(long offsetMillis) {
@@ -101,7 +109,8 @@ public record StoreSettings(
         prefixReadsPerSecond,
         prefixWritesPerSecond,
         offsetMillis,
-        syncsWrites);
+        syncsWrites,
+        returnsShortPages);
   }
 
   /** Returns settings for a disposable store, whose writes need not wait for the disk. */
@@ -115,7 +124,22 @@ public record StoreSettings(
         prefixReadsPerSecond,
         prefixWritesPerSecond,
         clockOffsetMillis,
-        false);
+        false,
+        returnsShortPages);
+  }
+
+  public StoreSettings withShortPages() {
+    return new StoreSettings(
+        minLatencyMillis,
+        maxLatencyMillis,
+        bytesPerSecond,
+        readsPerSecond,
+        writesPerSecond,
+        prefixReadsPerSecond,
+        prefixWritesPerSecond,
+        clockOffsetMillis,
+        syncsWrites,
+        true);
   }
 
   static void checkNonNegative(String name, long value) {

@@ -131,7 +131,7 @@ public final class TestStore implements AutoCloseable {
             injector,
             counters,
             new ControlApi(injector, counters),
-            new ReadHandler(blobs, repository),
+            new ReadHandler(blobs, repository, injector),
             new WriteHandler(blobs, repository),
             workers);
     eventLoops = Transports.createEventLoopGroup("test-store", EVENT_LOOP_COUNT);

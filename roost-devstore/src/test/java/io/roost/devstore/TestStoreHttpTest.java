@@ -102,8 +102,8 @@ class TestStoreHttpTest {
     String target = "/bucket?list-type=2&delimiter=/";
 
     assertThat(send("GET", target + "&max-keys=1", "").body())
-        .contains("<Prefix>a/</Prefix>", "<NextContinuationToken>a/<");
-    assertThat(send("GET", target + "&continuation-token=a/", "").body())
+        .contains("<Prefix>a/</Prefix>", "<NextContinuationToken>after:a/<");
+    assertThat(send("GET", target + "&continuation-token=after:a/", "").body())
         .contains("<Key>b</Key>", "<Prefix>c/</Prefix>", "<KeyCount>2<", "<IsTruncated>false<");
   }
 

@@ -73,9 +73,8 @@ public final class ObjectLoader {
 
   private static ObjectDescriptor readDescriptor(ObjectStore store, String key) {
     long length =
-        store.listPage(key, "").objects().stream()
-            .filter(object -> object.key().equals(key))
-            .findAny()
+        store
+            .findObject(key, StoreRetrier.NONE)
             .orElseThrow(() -> new RoostException(ErrorCode.CORRUPT_DATA, key + " is missing"))
             .length();
     if (length == 0 || length > Integer.MAX_VALUE) {

@@ -71,8 +71,8 @@ class ReservedSuffixesTest extends StorageFixture {
       }
 
       @Override
-      public ListPage listPage(String prefix, String startAfter) {
-        ListPage page = super.listPage(prefix, startAfter);
+      public ListPage listPage(String prefix, String startAfter, String token) {
+        ListPage page = super.listPage(prefix, startAfter, token);
         return prefix.contains("__XLDIR__/") ? page : convertToMinioPage(page);
       }
     };
@@ -89,6 +89,6 @@ class ReservedSuffixesTest extends StorageFixture {
                     object.etag(),
                     object.lastModified()))
             .toList(),
-        page.isTruncated());
+        page.continuationToken());
   }
 }

@@ -65,6 +65,11 @@ final class StoreCommand implements Callable<Integer> {
       description = "Throttles above N writes/s of one key prefix.")
   private int prefixWriteLimit;
 
+  @Option(
+      names = "--short-pages",
+      description = "Gives listings short and empty pages, and ends some too early.")
+  private boolean returnsShortPages;
+
   @Override
   public Integer call() throws InterruptedException {
     Path directory = Objects.requireNonNull(dataDirectory);
@@ -83,7 +88,7 @@ final class StoreCommand implements Callable<Integer> {
     long maxMillis =
         Arguments.parseDecimal(
             "--latency", bounds[bounds.length - 1], minMillis, MAX_LATENCY_MILLIS);
-    return StoreSettings.UNLIMITED
+    return (returnsShortPages ? StoreSettings.UNLIMITED.withShortPages() : StoreSettings.UNLIMITED)
         .withLatency((int) minMillis, (int) maxMillis)
         .withBandwidth(checkRate("--bandwidth", megabytesPerSecond) * 1_000_000L)
         .withRateLimits(

@@ -172,13 +172,11 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
   }
 
   private void limitStore(Duration duration) throws InterruptedException {
+    StoreSettings settings = StoreSettings.DEFAULT.withShortPages();
     testbed.storeControl.setSettings(
-        StoreSettings.DEFAULT
-            .withRateLimits(150, 20)
-            .withBandwidth(2_000_000)
-            .withLatency(50, 400));
+        settings.withRateLimits(150, 20).withBandwidth(2_000_000).withLatency(50, 400));
     Thread.sleep(duration);
-    testbed.storeControl.setSettings(StoreSettings.DEFAULT);
+    testbed.storeControl.setSettings(settings);
   }
 
   /**

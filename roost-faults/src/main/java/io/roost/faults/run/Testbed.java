@@ -74,7 +74,8 @@ final class Testbed implements AutoCloseable {
     certificateFile = settings.usesTls() ? enableTls(temporary.directory).certificateFile() : null;
     clocks.selectClock(cluster, "store");
     store =
-        cluster.startStore(temporary.directory.resolve("data"), LocalCluster.ANY_PORT, List.of());
+        cluster.startStore(
+            temporary.directory.resolve("data"), LocalCluster.ANY_PORT, List.of("--short-pages"));
     storeControl = new StoreControlClient(store.getUri());
     bucket =
         StoreLocation.parse(LocalCluster.STORE_URL, store.getUri().toString())

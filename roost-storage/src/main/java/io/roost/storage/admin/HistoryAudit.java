@@ -9,7 +9,6 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
@@ -70,12 +69,10 @@ final class HistoryAudit {
   /** Returns the names that have a history. It lists at most about one page of each. */
   static Set<String> listSegmentNames(ObjectStore store, StoreRetrier retrier) {
     Set<String> segments = new TreeSet<>();
-    String lastKey = "";
-    ListPage page;
-    do {
-      String startAfter = lastKey;
-      page = retrier.call(() -> store.listPage(VersionRecord.PREFIX, startAfter));
-      for (ObjectSummary object : page.objects()) {
+    List<ObjectSummary> page = store.listFirstObjects(VersionRecord.PREFIX, "", retrier);
+    while (!page.isEmpty()) {
+      String lastKey = "";
+      for (ObjectSummary object : page) {
         String[] parts = object.key().split("/", 3);
         lastKey = object.key();
         if (parts.length == 3 && SegmentNames.isValid(parts[1]) && parts[2].compareTo("~") < 0) {
@@ -83,7 +80,14 @@ final class HistoryAudit {
           lastKey = VersionRecord.PREFIX + parts[1] + "/~";
         }
       }
-    } while (page.isTruncated());
+      page = store.listFirstObjects(VersionRecord.PREFIX, lastKey, retrier);
+      if (page.isEmpty() && lastKey.endsWith("/~")) {
+        // After "vip/~", MinIO may count the keys of "vip-2/" and return none. "vip0" avoids that,
+        // but SeaweedFS, which lists "vip-2/" after "vip/", would skip them.
+        page =
+            store.listFirstObjects(VersionRecord.PREFIX, lastKey.replaceFirst("/~$", "0"), retrier);
+      }
+    }
     return segments;
   }
 

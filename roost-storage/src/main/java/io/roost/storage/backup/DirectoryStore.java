@@ -152,13 +152,13 @@ public final class DirectoryStore implements ObjectStore {
 
   /** Returns one page with all keys. */
   @Override
-  public ListPage listPage(String prefix, String startAfter) {
+  public ListPage listPage(String prefix, String startAfter, String continuationToken) {
     return runOperation(
         prefix,
         () -> {
           SortedMap<String, ObjectSummary> objects = new TreeMap<>();
           listFiles(prefix.substring(0, prefix.lastIndexOf('/') + 1), prefix, objects);
-          return new ListPage(List.copyOf(objects.tailMap(startAfter + '\0').values()), false);
+          return new ListPage(List.copyOf(objects.tailMap(startAfter + '\0').values()), "");
         });
   }
 

@@ -1,7 +1,6 @@
 package io.roost.storage.backup;
 
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
@@ -29,11 +28,10 @@ final class HistoryKeys {
     List<ObjectSummary> auxiliaryObjects = new ArrayList<>();
     boolean hasUpdateIds = false;
     String lastKey = "";
-    ListPage page;
+    List<ObjectSummary> page;
     do {
-      String startAfter = lastKey;
-      page = retrier.call(() -> store.listPage(prefix, startAfter));
-      for (ObjectSummary object : page.objects()) {
+      page = store.listFirstObjects(prefix, lastKey, retrier);
+      for (ObjectSummary object : page) {
         String directory = getDirectory(object.key());
         hasUpdateIds |= directory.equals("updates");
         lastKey = object.key();
@@ -44,7 +42,7 @@ final class HistoryKeys {
           auxiliaryObjects.add(object);
         }
       }
-    } while (page.isTruncated());
+    } while (!page.isEmpty());
     return new Listing(auxiliaryObjects, hasUpdateIds);
   }
 

@@ -181,7 +181,8 @@ public final class Restore {
 
   private void checkEmpty() {
     // A console creates an empty object for a directory, and `roost check-store` leaves the probe.
-    environment.createRetrier().call(() -> store.listPage("", "")).objects().stream()
+    store
+        .streamObjects("", environment.createRetrier())
         .map(ObjectSummary::key)
         .filter(key -> !key.isEmpty() && !key.startsWith(ConditionCheckingStore.PROBE_KEY))
         .findFirst()

@@ -9,6 +9,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Collection;
@@ -115,7 +116,8 @@ final class HintExchange {
     long oldestSecond = getEpochSecond() - MAX_AGE_SECONDS;
     String startAfter = AnnouncementHint.getKeyPrefix(oldestSecond);
     listing = List.of();
-    tryRequest(() -> listing = store.listPage(AnnouncementHint.PREFIX, startAfter).objects());
+    tryRequest(() ->
+        listing = store.listFirstObjects(AnnouncementHint.PREFIX, startAfter, StoreRetrier.NONE));
     return listing.stream()
         .filter(object -> object.key().equals(PAUSE_KEY) && !object.etag().equals(expiredPauseEtag))
         .filter(object -> object.lastModified().getEpochSecond() >= oldestSecond)

@@ -117,13 +117,13 @@ public final class MetadataReader {
     return segments;
   }
 
-  /** Returns false only if {@link #listSegmentNames} is empty. It lists one page per prefix. */
+  /** Returns false only if {@link #listSegmentNames} is empty. It stops at the first name. */
   public boolean mayHaveSegments() {
     return SEGMENT_PREFIXES.stream()
-        .map(prefix -> retrier.call(() -> store.listPage(prefix, "")))
-        .anyMatch(page ->
-            page.isTruncated()
-                || page.objects().stream().anyMatch(object -> parseSegment(object).isPresent()));
+        .anyMatch(prefix ->
+            store
+                .streamObjects(prefix, retrier)
+                .anyMatch(object -> parseSegment(object).isPresent()));
   }
 
   /** Returns the numbers of all of a segment's records in the history. */

@@ -7,6 +7,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -81,7 +82,9 @@ public record UpdateIds(
 
   /** Returns whether the store has the ids of any update of {@code segment}. */
   public static boolean hasObjects(ObjectStore store, String segment) {
-    return !store.listPage(VersionRecord.getUpdatePrefix(segment), "").objects().isEmpty();
+    return !store
+        .listFirstObjects(VersionRecord.getUpdatePrefix(segment), "", StoreRetrier.NONE)
+        .isEmpty();
   }
 
   public byte[] encodeIds(String key) {

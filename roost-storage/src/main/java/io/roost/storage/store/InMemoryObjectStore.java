@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -16,21 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** A deterministic store on the heap with S3's semantics, for tests and simulations. */
 public final class InMemoryObjectStore implements ObjectStore {
-  private static final int PAGE_SIZE = 1000;
-
   private record Upload(PendingUpload summary, Map<Integer, byte[]> parts) {}
 
   private final InstantSource clock;
   private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private final Map<String, Upload> uploads = new LinkedHashMap<>();
   private long uploadCount;
+  private @Nullable SplittableRandom pageRandom;
 
   public InMemoryObjectStore() {
     this(InstantSource.system());
@@ -38,6 +40,15 @@ public final class InMemoryObjectStore implements ObjectStore {
 
   public InMemoryObjectStore(InstantSource clock) {
     this.clock = clock;
+  }
+
+  /**
+   * Gives each page of a listing a random length, which may be 0, and lets a page that has keys
+   * report the end too early. Returns this store.
+   */
+  public synchronized InMemoryObjectStore enableShortPages(long seed) {
+    pageRandom = new SplittableRandom(seed);
+    return this;
   }
 
   @Override
@@ -100,23 +111,29 @@ public final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public synchronized ListPage listPage(String prefix, String startAfter) {
-    boolean startsAtPrefix = startAfter.compareTo(prefix) < 0;
+  public synchronized ListPage listPage(
+      String prefix, String startAfter, String continuationToken) {
+    // A token is the first key of its page.
+    String start = Collections.max(List.of(prefix, startAfter + '\0', continuationToken));
     List<ObjectSummary> page = new ArrayList<>();
-    for (var entry :
-        objects.tailMap(startsAtPrefix ? prefix : startAfter, startsAtPrefix).entrySet()) {
-      if (!entry.getKey().startsWith(prefix)) {
+    for (var entry : objects.tailMap(start).entrySet()) {
+      if (!entry.getKey().startsWith(prefix) || page.size() > ListPage.MAX_KEY_COUNT) {
         break;
-      }
-      if (page.size() == PAGE_SIZE) {
-        return new ListPage(page, true);
       }
       StoredObject object = entry.getValue();
       page.add(
           new ObjectSummary(
               entry.getKey(), object.content().length, object.etag(), object.lastModified()));
     }
-    return new ListPage(page, false);
+    int keyCount = Math.min(page.size(), ListPage.MAX_KEY_COUNT);
+    boolean endsEarly = false;
+    if (pageRandom != null) {
+      keyCount = pageRandom.nextInt(keyCount + 1);
+      endsEarly = keyCount > 0 && pageRandom.nextBoolean();
+    }
+    return new ListPage(
+        page.subList(0, keyCount),
+        endsEarly || keyCount == page.size() ? "" : page.get(keyCount).key());
   }
 
   @Override

@@ -97,8 +97,14 @@ public abstract class InterceptingObjectStore implements ObjectStore {
   }
 
   @Override
-  public ListPage listPage(String prefix, String startAfter) {
-    return intercept(Operation.LIST, prefix, () -> delegate.listPage(prefix, startAfter));
+  public ListPage listPage(String prefix, String startAfter, String continuationToken) {
+    return intercept(
+        Operation.LIST, prefix, () -> delegate.listPage(prefix, startAfter, continuationToken));
+  }
+
+  @Override
+  public List<ObjectSummary> listLatestVersions(String prefix, StoreRetrier retrier) {
+    return delegate.listLatestVersions(prefix, retrier);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The subset of S3 that Roost uses. Implementations are thread-safe and strongly consistent.
@@ -93,8 +94,13 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes an object. A missing key is not an error. */
   void delete(String key);
 
-  /** Lists the next keys under {@code prefix} that follow {@code startAfter} ("" to start). */
-  ListPage listPage(String prefix, String startAfter);
+  /**
+   * Sends one list request for the keys under {@code prefix} that follow {@code startAfter} ("" for
+   * all). Only stores call this, since one page proves no absence.
+   *
+   * @param continuationToken that of the previous page, or "" for the first
+   */
+  ListPage listPage(String prefix, String startAfter, String continuationToken);
 
   /** Returns the clock that stamps last-modified times. Its resolution may be one second. */
   Instant getStoreTime();
@@ -114,15 +120,43 @@ public interface ObjectStore extends AutoCloseable {
   /** Lists all incomplete multipart uploads under {@code prefix}. */
   List<PendingUpload> listUploads(String prefix);
 
-  /** Visits every object under {@code prefix} in key order, retrying each page separately. */
+  /** Lazily lists the objects under {@code prefix} in key order, retrying each page separately. */
+  default Stream<ObjectSummary> streamObjects(String prefix, StoreRetrier retrier) {
+    return Stream.generate(new Listing(this, prefix, "", retrier)::readPage)
+        .takeWhile(objects -> !objects.isEmpty())
+        .flatMap(List::stream);
+  }
+
+  /** Visits every object of {@link #streamObjects}. */
   default void forEachObject(String prefix, StoreRetrier retrier, Consumer<ObjectSummary> visitor) {
-    ListPage page = retrier.call(() -> listPage(prefix, ""));
-    page.objects().forEach(visitor);
-    while (page.isTruncated()) {
-      String startAfter = page.objects().getLast().key();
-      page = retrier.call(() -> listPage(prefix, startAfter));
-      page.objects().forEach(visitor);
-    }
+    streamObjects(prefix, retrier).forEachOrdered(visitor);
+  }
+
+  /**
+   * Returns the first objects under {@code prefix} after {@code startAfter}, at least one if any
+   * exists. On MinIO that needs a {@code startAfter} that is not inside a subdirectory whose name
+   * begins a sibling's.
+   */
+  default List<ObjectSummary> listFirstObjects(
+      String prefix, String startAfter, StoreRetrier retrier) {
+    List<ObjectSummary> objects = new Listing(this, prefix, startAfter, retrier).readPage();
+    // SeaweedFS repeats a versioned startAfter, which would keep a caller from advancing.
+    return !objects.isEmpty() && objects.getLast().key().equals(startAfter) ? List.of() : objects;
+  }
+
+  /** Returns the listing's entry for exactly {@code key}, which precedes all longer keys. */
+  default Optional<ObjectSummary> findObject(String key, StoreRetrier retrier) {
+    return listFirstObjects(key, "", retrier).stream()
+        .filter(object -> object.key().equals(key))
+        .findFirst();
+  }
+
+  /**
+   * Lists the directory {@code prefix} by its objects' versions, if this bucket's deleted keys can
+   * hide others from {@link #streamObjects}. Otherwise returns nothing. It reads every old version.
+   */
+  default List<ObjectSummary> listLatestVersions(String prefix, StoreRetrier retrier) {
+    return List.of();
   }
 
   /** Lists every object under {@code prefix} in key order, without retries. */

@@ -56,22 +56,21 @@ public final class ParallelListing {
   private void listRange(String start, @Nullable String end) {
     List<CompletableFuture<Void>> splits = new ArrayList<>();
     try {
-      for (String position = start; ; ) {
-        String startAfter = position;
-        ListPage page = retrier.call(() -> store.listPage(prefix, startAfter));
-        for (ObjectSummary object : page.objects()) {
+      var listing = new Listing(store, prefix, start, retrier);
+      for (var page = listing.readPage(); !page.isEmpty(); page = listing.readPage()) {
+        for (ObjectSummary object : page) {
           if (end == null || object.key().compareTo(end) <= 0) {
             visitor.accept(object);
           }
         }
-        if (!page.isTruncated()) {
-          break;
-        }
-        position = page.objects().getLast().key();
+        String position = page.getLast().key();
         if (end != null && position.compareTo(end) >= 0) {
           break;
         }
-        for (String split : listSplitKeys(page.objects().getFirst().key(), position)) {
+        if (!listing.isTruncated()) {
+          continue;
+        }
+        for (String split : listSplitKeys(page.getFirst().key(), position)) {
           if ((end == null || split.compareTo(end) < 0) && rangePermits.tryAcquire()) {
             String splitEnd = end;
             splits.add(CompletableFuture.runAsync(() -> listRange(split, splitEnd), executor));

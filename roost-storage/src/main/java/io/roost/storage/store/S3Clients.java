@@ -110,6 +110,7 @@ final class S3Clients {
                 configuration
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
                     .scheduledExecutorService(TIMER)
+                    .addExecutionInterceptor(new ListingEchoInterceptor())
                     .addExecutionInterceptor(new MinioConnectionInterceptor()))
             .build();
     RangeClient rangeClient = null;

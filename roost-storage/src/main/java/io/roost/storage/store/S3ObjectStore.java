@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,8 +25,10 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -33,8 +36,11 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.S3Response;
@@ -285,19 +291,81 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public ListPage listPage(String prefix, String startAfter) {
-    ListObjectsV2Request.Builder request =
-        createList(prefix).startAfter(startAfter.isEmpty() ? null : toAbsoluteKey(startAfter));
-    while (true) {
-      ListObjectsV2Response response =
-          send("LIST", prefix, () -> client.listObjectsV2(request.build()));
-      // In a versioned bucket, a truncated page may consist of delete markers only.
-      if (!response.isTruncated() || !response.contents().isEmpty()) {
-        return new ListPage(
-            response.contents().stream().map(this::toSummary).toList(), response.isTruncated());
-      }
-      request.continuationToken(response.nextContinuationToken());
+  public ListPage listPage(String prefix, String startAfter, String continuationToken) {
+    ListObjectsV2Request request =
+        createList(prefix)
+            .startAfter(startAfter.isEmpty() ? null : toAbsoluteKey(startAfter))
+            .continuationToken(continuationToken.isEmpty() ? null : continuationToken)
+            .build();
+    ListObjectsV2Response response = send("LIST", prefix, () -> client.listObjectsV2(request));
+    return new ListPage(
+        response.contents().stream().map(this::toSummary).toList(),
+        response.isTruncated() ? response.nextContinuationToken() : "");
+  }
+
+  /**
+   * SeaweedFS 4.18 reads a limited number of each directory's entries, delete markers included, and
+   * then continues with the next directory. No further request of that kind shows the gap.
+   */
+  @Override
+  public List<ObjectSummary> listLatestVersions(String prefix, StoreRetrier retrier) {
+    List<ObjectSummary> objects = new ArrayList<>();
+    if (retrier.call(() -> isVersionedSeaweedfs(prefix))) {
+      collectLatestVersions(prefix, retrier, objects);
     }
+    return objects;
+  }
+
+  private boolean isVersionedSeaweedfs(String prefix) {
+    return sendProbe(prefix).firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS")
+        && translateFailures(
+                    "GetBucketVersioning",
+                    "",
+                    () ->
+                        client.getBucketVersioning(request ->
+                            request.bucket(bucket).overrideConfiguration(createOverrides(0))))
+                .status()
+            != null;
+  }
+
+  /** Lists each directory separately, because SeaweedFS pages across them in the wrong order. */
+  private void collectLatestVersions(
+      String directory, StoreRetrier retrier, List<ObjectSummary> objects) {
+    var request =
+        ListObjectVersionsRequest.builder()
+            .bucket(bucket)
+            .prefix(toAbsoluteKey(directory))
+            .delimiter("/")
+            .overrideConfiguration(createOverrides(0));
+    ListObjectVersionsResponse page;
+    do {
+      page =
+          retrier.call(() ->
+              send(
+                  "ListObjectVersions",
+                  directory,
+                  () -> client.listObjectVersions(request.build())));
+      for (ObjectVersion version : page.versions()) {
+        if (version.isLatest()) {
+          objects.add(
+              new ObjectSummary(
+                  toRelativeKey(version.key()),
+                  version.size(),
+                  version.eTag(),
+                  version.lastModified()));
+        }
+      }
+      for (CommonPrefix child : page.commonPrefixes()) {
+        collectLatestVersions(toRelativeKey(child.prefix()), retrier, objects);
+      }
+      request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
+    } while (page.isTruncated());
+  }
+
+  /** Returns the headers of a minimal list request. */
+  private SdkHttpResponse sendProbe(String prefix) {
+    return send("LIST", prefix, () -> client.listObjectsV2(createList(prefix).maxKeys(1).build()))
+        .sdkHttpResponse();
   }
 
   private ObjectSummary toSummary(S3Object object) {
@@ -307,8 +375,7 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public Instant getStoreTime() {
-    return send("LIST", "", () -> client.listObjectsV2(createList("").maxKeys(1).build()))
-        .sdkHttpResponse()
+    return sendProbe("")
         .firstMatchingHeader("Date")
         .map(date -> DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from))
         .orElseThrow(() -> new StoreException(Kind.REJECTED, location + " sends no Date header"));

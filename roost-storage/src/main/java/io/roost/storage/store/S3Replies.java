@@ -19,6 +19,7 @@ import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -136,6 +137,8 @@ final class S3Replies {
           case ListObjectsV2Response page ->
               hasContinuation(page.isTruncated(), page.nextContinuationToken())
                   && page.contents().stream().allMatch(S3Replies::isEntryComplete);
+          case ListObjectVersionsResponse page ->
+              hasContinuation(page.isTruncated(), page.nextKeyMarker());
           case ListMultipartUploadsResponse page ->
               hasContinuation(page.isTruncated(), page.nextUploadIdMarker());
           default -> throw new IllegalArgumentException("no rule for " + reply.getClass());

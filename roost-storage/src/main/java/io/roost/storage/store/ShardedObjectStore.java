@@ -227,8 +227,13 @@ final class ShardedObjectStore implements ObjectStore {
     return objects.size();
   }
 
+  /** A token is the last key of the previous page. Each shard must report its end correctly. */
   @Override
-  public ListPage listPage(String prefix, String startAfter) {
+  public ListPage listPage(String prefix, String startAfter, String continuationToken) {
+    return listShards(prefix, continuationToken.isEmpty() ? startAfter : continuationToken);
+  }
+
+  private ListPage listShards(String prefix, String startAfter) {
     if (prefix.contains("/") && !prefix.startsWith(HASHED_PREFIX)) {
       return listShard(getPrimary(prefix), prefix, startAfter);
     }
@@ -238,7 +243,7 @@ final class ShardedObjectStore implements ObjectStore {
     Optional<String> lastKey =
         pages.stream()
             .filter(ListPage::isTruncated)
-            .map(page -> page.objects().getLast().key())
+            .map(ListPage::continuationToken)
             .min(Comparator.naturalOrder());
     return new ListPage(
         pages.stream()
@@ -246,21 +251,21 @@ final class ShardedObjectStore implements ObjectStore {
             .filter(object -> lastKey.isEmpty() || object.key().compareTo(lastKey.get()) <= 0)
             .sorted(Comparator.comparing(ObjectSummary::key))
             .toList(),
-        lastKey.isPresent());
+        lastKey.orElse(""));
   }
 
   /** Lists one shard, hiding stripes and applying length markers. */
   private static ListPage listShard(ObjectStore shard, String prefix, String startAfter) {
     List<ObjectSummary> objects = new ArrayList<>();
-    ListPage page = shard.listPage(prefix, startAfter);
+    ListPage page = shard.listPage(prefix, startAfter, "");
     while (true) {
       page.objects().forEach(entry -> addEntry(objects, entry, startAfter));
       // The marker of a page's last entry would be on the next page.
       if (!page.isTruncated()
-          || (!objects.isEmpty() && page.objects().getLast().length() != STRIPE_LENGTH)) {
-        return new ListPage(objects, page.isTruncated());
+          || (!objects.isEmpty() && objects.getLast().length() != STRIPE_LENGTH)) {
+        return new ListPage(objects, page.isTruncated() ? objects.getLast().key() : "");
       }
-      page = shard.listPage(prefix, page.objects().getLast().key());
+      page = shard.listPage(prefix, startAfter, page.continuationToken());
     }
   }
 

@@ -139,8 +139,10 @@ public final class UploadStream extends OutputStream {
   }
 
   private boolean isObjectStored() {
-    return retrier.call(() -> store.listPage(key, "")).objects().stream()
-        .anyMatch(object -> object.key().equals(key) && object.length() == totalLength);
+    return store
+        .findObject(key, retrier)
+        .filter(object -> object.length() == totalLength)
+        .isPresent();
   }
 
   private void sendPart() {

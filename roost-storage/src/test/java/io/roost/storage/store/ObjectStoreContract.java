@@ -142,7 +142,7 @@ abstract class ObjectStoreContract {
     }
     store.put("data0", FIRST, WriteCondition.NONE);
 
-    assertThat(store.listPage("data/", "").isTruncated()).isTrue();
+    assertThat(store.listPage("data/", "", "").isTruncated()).isTrue();
     assertThat(store.list("data/")).extracting(ObjectSummary::key).isEqualTo(keys);
   }
 

@@ -21,12 +21,12 @@ class ParallelListingTest {
   @ValueSource(strings = {"numbered", "unpadded", "hashed", "random"})
   void visitsEveryKeyOnceInSeveralRanges(String shape) {
     var store =
-        new InterceptingObjectStore(new InMemoryObjectStore()) {
+        new InterceptingObjectStore(new InMemoryObjectStore().enableShortPages(1)) {
           // Like SeaweedFS, it skips the keys of a directory that startAfter names.
           @Override
-          public ListPage listPage(String prefix, String startAfter) {
+          public ListPage listPage(String prefix, String startAfter, String token) {
             boolean isDirectory = shape.equals("hashed") && startAfter.matches("data/\\w\\w");
-            return super.listPage(prefix, isDirectory ? startAfter + "/~" : startAfter);
+            return super.listPage(prefix, isDirectory ? startAfter + "/~" : startAfter, token);
           }
 
           @Override

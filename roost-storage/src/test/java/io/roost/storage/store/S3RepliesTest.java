@@ -85,7 +85,7 @@ class S3RepliesTest {
       operations.put("put " + condition, () -> store.put("key", CONTENT, condition));
     }
     operations.put("delete", () -> store.delete("key"));
-    operations.put("listPage", () -> store.listPage("", ""));
+    operations.put("listPage", () -> store.listPage("", "", ""));
     operations.put("getStoreTime", store::getStoreTime);
     operations.put("createUpload", () -> store.createUpload("key"));
     operations.put("uploadPart", () -> store.uploadPart("key", "id", 1, CONTENT, 1));
@@ -191,6 +191,6 @@ class S3RepliesTest {
       })
   void incompleteListingIsUnavailable(String content) throws IOException {
     startServer(200, "<ListBucketResult>" + content);
-    assertFails(Kind.UNAVAILABLE, () -> store.listPage("", ""));
+    assertFails(Kind.UNAVAILABLE, () -> store.listPage("", "", ""));
   }
 }

@@ -46,7 +46,7 @@ class ShardedObjectStoreTest extends ObjectStoreContract {
     shards.forEach(shard -> shard.delete("data/large"));
 
     assertThat(store.list("data/")).extracting(ObjectSummary::key).containsExactly("data/large");
-    assertThat(store.listPage("data/", "data/large").objects()).isEmpty();
+    assertThat(store.listPage("data/", "data/large", "").objects()).isEmpty();
     store.delete("data/large");
     assertThat(shards).allSatisfy(shard -> assertThat(shard.list("")).isEmpty());
   }

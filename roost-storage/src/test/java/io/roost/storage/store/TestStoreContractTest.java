@@ -10,6 +10,8 @@ import io.roost.protocol.HostPort;
 import io.roost.storage.store.StoreException.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +80,18 @@ class TestStoreContractTest extends ObjectStoreContract {
     try (ObjectStore client = location.withCredentials("client", "wrong").open()) {
       assertFails(Kind.REJECTED, () -> client.get("key"));
       assertFails(Kind.REJECTED, () -> client.put("key", FIRST, WriteCondition.NONE));
+    }
+  }
+
+  @Test
+  void shortPagesListEveryKeyOnce() {
+    List<String> keys = IntStream.range(10, 40).mapToObj(index -> "k/" + index).toList();
+    keys.forEach(key -> store.put(key, FIRST, WriteCondition.NONE));
+    server.getControl().setSettings(StoreSettings.UNLIMITED.withShortPages());
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(store.list("k/")).extracting(ObjectSummary::key).isEqualTo(keys);
+      assertThat(store.findObject("k/10", StoreRetrier.NONE)).isPresent();
     }
   }
 }

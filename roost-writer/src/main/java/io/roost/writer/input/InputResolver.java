@@ -174,11 +174,12 @@ public final class InputResolver implements AutoCloseable {
     boolean isPrefix = key.isEmpty() || key.endsWith("/");
     String prefix = isPrefix ? key : key + "/";
     Map<String, ObjectSummary> objects = new HashMap<>();
-    store.forEachObject(
-        prefix,
-        ObjectPart.RETRIER,
-        object -> objects.put(object.key().substring(prefix.length()), object));
-    Optional<ObjectSummary> exact = isPrefix ? Optional.empty() : ObjectPart.findObject(store, key);
+    Stream.concat(
+            store.streamObjects(prefix, ObjectPart.RETRIER),
+            store.listLatestVersions(prefix, ObjectPart.RETRIER).stream())
+        .forEach(object -> objects.putIfAbsent(object.key().substring(prefix.length()), object));
+    Optional<ObjectSummary> exact =
+        isPrefix ? Optional.empty() : store.findObject(key, ObjectPart.RETRIER);
     // Some programs mark a directory with an empty object of the same name.
     if (exact.isPresent() && (exact.get().length() > 0 || objects.isEmpty())) {
       return selectFile(new ObjectPart(store, bucket, exact.get()), url, probe);

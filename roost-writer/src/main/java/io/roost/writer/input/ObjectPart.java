@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +49,6 @@ final class ObjectPart implements SeekablePart {
     this.store = store;
     this.bucket = bucket;
     this.summary = summary;
-  }
-
-  /** Returns the object whose key is exactly {@code key}. */
-  static Optional<ObjectSummary> findObject(ObjectStore store, String key) {
-    return RETRIER.call(() -> store.listPage(key, "")).objects().stream()
-        .filter(object -> object.key().equals(key))
-        .findFirst();
   }
 
   @Override
@@ -177,7 +169,8 @@ final class ObjectPart implements SeekablePart {
   }
 
   private void checkUnchanged() throws IOException {
-    if (findObject(store, summary.key())
+    if (store
+        .findObject(summary.key(), RETRIER)
         .filter(object -> object.etag().equals(summary.etag()))
         .isEmpty()) {
       throw new IOException("the object changed during the load");

@@ -1,5 +1,6 @@
 package io.roost.writer.input;
 
+import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
@@ -70,24 +71,25 @@ interface PathProbe {
 
     @Override
     public List<String> listPaths(String directory, String prefix) {
-      return listFirstPage(directory + prefix).stream()
+      return listFirstObjects(directory + prefix).stream()
           .map(object -> object.key().substring(directory.length() - getRootLength()))
           .toList();
     }
 
     @Override
     public Optional<SeekablePart> findFile(String path) {
-      return listFirstPage(path).stream()
+      return listFirstObjects(path).stream()
           .<SeekablePart>map(object -> new ObjectPart(store, bucket, object))
           .filter(part -> part.getName().equals(path))
           .findFirst();
     }
 
-    private List<ObjectSummary> listFirstPage(String url) {
+    private List<ObjectSummary> listFirstObjects(String url) {
       try {
-        return ObjectPart.RETRIER
-            .call(() -> store.listPage(url.substring(getRootLength()), ""))
-            .objects();
+        return store
+            .streamObjects(url.substring(getRootLength()), ObjectPart.RETRIER)
+            .limit(ListPage.MAX_KEY_COUNT)
+            .toList();
       } catch (StoreException failure) {
         if (failure.getKind() == StoreException.Kind.REJECTED) {
           return List.of();
