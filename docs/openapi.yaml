@@ -490,8 +490,8 @@ paths:
                   segment: {type: string}
                   version: {$ref: "#/components/schemas/Version"}
                   version_tag: {$ref: "#/components/schemas/VersionTag"}
-                  cardinality: {$ref: "#/components/schemas/Count"}
-                  superseded_count: {type: integer, minimum: 0}
+                  cardinality: {$ref: "#/components/schemas/LoadCount"}
+                  superseded_count: {$ref: "#/components/schemas/LoadCount"}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/rollback:
     post:
@@ -546,7 +546,7 @@ paths:
                   cancelled: {type: boolean}
                   version: {$ref: "#/components/schemas/Version"}
                   version_tag: {$ref: "#/components/schemas/VersionTag"}
-                  cardinality: {$ref: "#/components/schemas/Count"}
+                  cardinality: {$ref: "#/components/schemas/LoadCount"}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/version:
     get:
@@ -912,6 +912,11 @@ components:
     VersionTags:
       type: object
       additionalProperties: {$ref: "#/components/schemas/VersionTag"}
+    LoadCount:
+      type: [integer, "null"]
+      format: int64
+      minimum: 0
+      description: Null for a token that has neither `read` nor `write` on the segment.
     Published:
       type: object
       additionalProperties: false
@@ -920,7 +925,7 @@ components:
         segment: {type: string}
         version: {$ref: "#/components/schemas/Version"}
         version_tag: {$ref: "#/components/schemas/VersionTag"}
-        cardinality: {$ref: "#/components/schemas/Count"}
+        cardinality: {$ref: "#/components/schemas/LoadCount"}
     Preview:
       type: object
       additionalProperties: false

@@ -63,7 +63,8 @@ class SegmentVersion:
 
     segment: str
     version: int
-    cardinality: int
+    cardinality: int | None
+    """None for a token that may only add to the segment."""
     version_tag: str = field(default="", compare=False)
 
 
@@ -71,8 +72,8 @@ class SegmentVersion:
 class EventResult(SegmentVersion):
     """The version that took a batch of events."""
 
-    superseded_count: int = 0
-    """The number of those events that a greater time had already overruled."""
+    superseded_count: int | None = 0
+    """The number of those events that a greater time had already overruled, or None as above."""
 
 
 @dataclass(frozen=True)

@@ -41,12 +41,16 @@ public record ReaderSettings(
 
   public ReaderSettings {
     Tokens tokens = peerOptions.tokens().selectPeerToken();
-    if (tokens.getFirst().isEmpty() && !tokens.getAll().isEmpty()) {
+    tokens.addValidator(ReaderSettings::checkPeerToken);
+    peerOptions =
+        new ConnectionOptions(tokens, peerOptions.tlsContext(), peerOptions.warningListener());
+  }
+
+  private static void checkPeerToken(Tokens tokens) {
+    if (tokens.selectPeerToken().getFirst().isEmpty() && !tokens.getAll().isEmpty()) {
       throw Arguments.createError(
           "The token file needs a token for messages between readers. Add the line 'TOKEN name=readers read=* admin=*'");
     }
-    peerOptions =
-        new ConnectionOptions(tokens, peerOptions.tlsContext(), peerOptions.warningListener());
   }
 
   AccessToken createToken() {

@@ -1,8 +1,10 @@
 package io.roost.reader;
 
 import static io.roost.devstore.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +20,7 @@ import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.Request;
 import io.roost.protocol.wire.Requests;
 import io.roost.protocol.wire.TopSegments;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -29,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -54,8 +59,9 @@ class ReaderRightsTest {
       write name=write write=*
       admin name=admin admin=*
       read-all name=read-all read=*
-      peer name=peer read=* admin=*
       bare
+      peer name=peer read=* admin=*
+      bare-client
       """;
 
   private static final List<String> TOKENS =
@@ -74,7 +80,8 @@ class ReaderRightsTest {
       return switch (this) {
         case TOKEN -> true;
         case READ -> MONITORING.isMet(token, segment) || (token + segment).equals("readeven");
-        case MONITORING -> token.equals("read-all") || PEER.isMet(token, segment);
+        case MONITORING ->
+            token.equals("read-all") || token.equals("bare-client") || PEER.isMet(token, segment);
         case PEER -> token.equals("peer") || token.equals("bare");
       };
     }
@@ -317,7 +324,7 @@ class ReaderRightsTest {
             List.of(List.of("even", "triple"), List.of("triple", "even"))) {
           String allowed = segments.getFirst();
           String denied = segments.getLast();
-          Files.writeString(file, "bare\na name=a read=" + allowed + "\nmarker-" + allowed);
+          Files.writeString(file, "bare\na name=a read=" + allowed + "\nmarker-" + allowed + "\n");
           waitUntil(() -> options.tokens().getAll().contains("marker-" + allowed));
 
           assertThatThrownBy(() -> client.contains(denied, 6))
@@ -337,6 +344,101 @@ class ReaderRightsTest {
     var options = createOptions(Files.writeString(directory.resolve("tokens"), "a name=a read=*"));
     assertThatThrownBy(() -> ReaderFleet.createSettings(options, null))
         .hasMessageContaining("name=readers read=* admin=*");
+  }
+
+  @Test
+  void refusesAReloadWithoutATokenForPeers(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("tokens"), "bare\n");
+    ConnectionOptions options = createOptions(file);
+    var wasValidated = new CompletableFuture<Boolean>();
+    options
+        .tokens()
+        .addValidator(next -> {
+          if (!next.getAll().contains("bare")) {
+            wasValidated.complete(true);
+          }
+        });
+    var _ = ReaderFleet.createSettings(options, null);
+    List<List<String>> accepted = new CopyOnWriteArrayList<>();
+    options.tokens().addValidator(next -> accepted.add(next.getAll()));
+
+    Files.writeString(file, "a name=a read=*\n");
+    wasValidated.join();
+    Files.writeString(file, "other\n");
+    waitUntil(() -> options.tokens().getAll().contains("other"));
+
+    assertThat(accepted).containsExactly(List.of("bare"), List.of("other"));
+  }
+
+  /** The readers' files are at consecutive steps of docs/security.md. */
+  @Test
+  void peersStayConnectedWhileTheirFormerTokenIsRestricted(@TempDir Path directory)
+      throws Exception {
+    String readers = "new name=readers read=* admin=*\n";
+    List<Path> files = List.of(directory.resolve("first"), directory.resolve("second"));
+    List<ConnectionOptions> options = new ArrayList<>();
+    List<ReaderServer> servers = new ArrayList<>();
+    try (var otherFleet = new ReaderFleet()) {
+      for (Path file : files) {
+        options.add(createOptions(Files.writeString(file, "old\n" + readers)));
+        servers.add(otherFleet.startReader(options.getLast(), null));
+      }
+      ReaderFleet.waitForMembers(servers);
+      for (String text : List.of(readers + "old\n", readers + "old name=mailer read=even\n")) {
+        for (int index = 0; index < files.size(); index++) {
+          Tokens tokens = options.get(index).tokens();
+          List<String> previous = tokens.getAll();
+          Files.writeString(files.get(index), text + "marker" + text.length() + " name=marker\n");
+          waitUntil(() -> !tokens.getAll().equals(previous));
+          for (ReaderServer server : servers) {
+            var api = new DocumentedApi(server, "new");
+            while (api.getJson("/v1/top", 200).path("readers").asInt() != 2) {
+              Thread.sleep(20);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aClientSendsItsReloadedTokenAfterADenial(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("tokens"), "read\n");
+    try (var client =
+        RoostClient.builder(reader.getAddress().toString()).setTokenFile(file).connect()) {
+      assertThat(client.contains("even", 6).getValue()).isTrue();
+      Files.writeString(file, "read-all\n");
+      waitUntil(() -> catchThrowable(() -> client.count("opted-out")) == null);
+      assertThat(client.contains("opted-out", 6).getValue()).isTrue();
+    }
+  }
+
+  @Test
+  void anExportEndsAfterItsRightIsRemoved(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("tokens"), "bare\na name=a read=*\n");
+    ConnectionOptions options = createOptions(file);
+    try (var otherFleet = new ReaderFleet()) {
+      ReaderServer server = otherFleet.startReader(options, null);
+      try (var socket = new Socket()) {
+        socket.setReceiveBufferSize(4096);
+        socket.connect(server.getAddress().toSocketAddress());
+        socket
+            .getOutputStream()
+            .write(
+                "GET /v1/export?q=even HTTP/1.1\r\nAuthorization: Bearer a\r\nConnection: close\r\n\r\n"
+                    .getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12))
+            .asString(UTF_8)
+            .isEqualTo("HTTP/1.1 200");
+
+        Files.writeString(file, "bare\na name=a read=triple\nmarker name=marker\n");
+        waitUntil(() -> options.tokens().getAll().contains("marker"));
+
+        var rest = new ByteArrayOutputStream();
+        var _ = catchThrowable(() -> socket.getInputStream().transferTo(rest)); // It may be reset.
+        assertThat(rest.toString(UTF_8).endsWith("\r\n0\r\n\r\n")).isFalse();
+      }
+    }
   }
 
   private static ConnectionOptions createOptions(Path tokenFile) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.AttributeKey;
 import io.roost.client.credentials.PemFiles;
 import io.roost.client.credentials.ReloadingSslContext;
 import io.roost.protocol.ErrorCode;
@@ -16,6 +17,7 @@ import java.security.KeyException;
 import java.security.KeyFactory;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -26,6 +28,8 @@ import java.util.regex.Pattern;
 
 /** Loads the TLS identity of a service. */
 public final class ServerTls {
+  private static final AttributeKey<Certificate> CERTIFICATE =
+      AttributeKey.valueOf(ServerTls.class, "certificate");
   private static final int SESSION_CACHE_SIZE = 256;
   private static final Map<String, String> SIGNATURE_BY_KEY_ALGORITHM =
       Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "EdDSA", "EdDSA");
@@ -46,8 +50,14 @@ public final class ServerTls {
       var builder =
           SslContextBuilder.forServer(
               new ByteArrayInputStream(chain), new ByteArrayInputStream(key));
-      verifyKeyPair(chain, key);
-      return builder.protocols("TLSv1.3", "TLSv1.2").sessionCacheSize(SESSION_CACHE_SIZE).build();
+      Certificate certificate =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(readPemBlock(chain, "CERTIFICATE")));
+      verifyKeyPair(certificate.getPublicKey(), key);
+      SslContext context =
+          builder.protocols("TLSv1.3", "TLSv1.2").sessionCacheSize(SESSION_CACHE_SIZE).build();
+      context.attributes().attr(CERTIFICATE).set(certificate);
+      return context;
     } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
       throw new RoostException(
           ErrorCode.INVALID_ARGUMENT,
@@ -57,12 +67,18 @@ public final class ServerTls {
     }
   }
 
+  /**
+   * Returns the certificate that {@code context}, which this class loaded, gives a new connection.
+   */
+  public static Certificate getCertificate(SslContext context) {
+    SslContext current =
+        context instanceof ReloadingSslContext reloading ? reloading.getCurrent() : context;
+    return current.attributes().attr(CERTIFICATE).get();
+  }
+
   /** Netty accepts the key of another certificate, with which every handshake then fails. */
-  private static void verifyKeyPair(byte[] certificateChain, byte[] privateKey)
+  private static void verifyKeyPair(PublicKey publicKey, byte[] privateKey)
       throws IOException, GeneralSecurityException {
-    var certificate = new ByteArrayInputStream(readPemBlock(certificateChain, "CERTIFICATE"));
-    PublicKey publicKey =
-        CertificateFactory.getInstance("X.509").generateCertificate(certificate).getPublicKey();
     String signatureAlgorithm = SIGNATURE_BY_KEY_ALGORITHM.get(publicKey.getAlgorithm());
     if (signatureAlgorithm == null) {
       return;

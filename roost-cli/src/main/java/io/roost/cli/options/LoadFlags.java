@@ -1,5 +1,7 @@
 package io.roost.cli.options;
 
+import io.roost.protocol.Arguments;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import java.util.LinkedHashMap;
@@ -40,6 +42,10 @@ public final class LoadFlags {
   private final LoadOrigin origin = new LoadOrigin(System.nanoTime(), false);
 
   public LoadOptions createLoadOptions(String source) {
+    // LoadOptions accepts this note, because a writer sets it.
+    if (notes.containsKey(TokenNames.NOTE)) {
+      throw Arguments.createError("the note name " + TokenNames.NOTE + " is reserved");
+    }
     return new LoadOptions(
         baseVersion, startVersion, loadId, source, notes, false, overridePolicy, false, origin);
   }

@@ -164,7 +164,7 @@ final class ReaderCommand implements Callable<Integer> {
     }
     var peerOptions =
         new ConnectionOptions(
-            TokenSources.loadTokens(token, tokenFile, "ROOST_TOKEN"),
+            TokenSources.loadServerTokens(token, tokenFile, "ROOST_TOKEN"),
             identity == null ? null : Transports.watchClientTlsContext(trustedCertificates),
             new RateLimitedLogger(ReaderCommand.class, Level.WARN)::logMessage);
     return new ReaderSettings(

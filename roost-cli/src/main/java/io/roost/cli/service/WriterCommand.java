@@ -115,7 +115,12 @@ final class WriterCommand implements Callable<Integer> {
     Tokens readTokens = TokenSources.loadTokens(null, null, "ROOST_TOKEN");
     Tokens metricsTokens =
         metricsTokenFile == null ? readTokens : Tokens.watchFile(metricsTokenFile);
-    Tokens tokens = TokenSources.loadTokens(token, tokenFile, "ROOST_PUBLISH_TOKEN");
+    Tokens tokens = TokenSources.loadServerTokens(token, tokenFile, "ROOST_PUBLISH_TOKEN");
+    tokens.addValidator(next -> checkPublishTokens(next, metricsTokens, readTokens));
+    return new AccessToken(tokens, metricsTokens, readTokens);
+  }
+
+  private static void checkPublishTokens(Tokens tokens, Tokens metricsTokens, Tokens readTokens) {
     var access = new AccessToken(tokens, metricsTokens, readTokens);
     if (tokens.getAll().isEmpty()
         ? !readTokens.getAll().isEmpty() || !metricsTokens.getAll().isEmpty()
@@ -124,7 +129,6 @@ final class WriterCommand implements Callable<Integer> {
       throw Arguments.createError(
           "A read token cannot publish. Set ROOST_PUBLISH_TOKEN, --token or --token-file to a different value, or state the token's rights in the file.");
     }
-    return access;
   }
 
   private void stopServer(WriterServer server) {

@@ -67,6 +67,12 @@ final class ReaderConnection {
   /** The shortest one seen. It extends the timeouts, so that a distant reader stays responsive. */
   private long roundTripNanos;
 
+  /** The token of the last HELLO. */
+  private String sentToken = "";
+
+  /** The token whose lack of a right ended the last socket, until the next HELLO. */
+  private @Nullable String deniedToken;
+
   private boolean isControlReplyPending;
   private long controlSentNanos;
 
@@ -106,8 +112,9 @@ final class ReaderConnection {
       socket = new FrameSocket(this);
       socket.open();
       isEstablished = false;
-      sendControlRequest(
-          Requests.createHello(endpoint.options.tokens().getFirst(), endpoint.incarnation));
+      sentToken = endpoint.options.tokens().selectToken(deniedToken);
+      deniedToken = null;
+      sendControlRequest(Requests.createHello(sentToken, endpoint.incarnation));
     }
     writeDeferred(call.requestId, call.request, call.context, nowNanos);
   }
@@ -269,6 +276,12 @@ final class ReaderConnection {
       RoostException error = errorDecoder.decodeError(input);
       if (error.getCode() == ErrorCode.STORE_UNAVAILABLE && shouldReconnect()) {
         fail(error);
+        return;
+      }
+      if (error.getCode() == ErrorCode.PERMISSION_DENIED
+          && !endpoint.options.tokens().selectToken(sentToken).equals(sentToken)) {
+        deniedToken = sentToken;
+        fail(createError("needs a connection with another token: " + error.getMessage()));
         return;
       }
       call.listener.onFailure(error);

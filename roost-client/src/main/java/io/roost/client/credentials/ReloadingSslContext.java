@@ -17,6 +17,11 @@ public final class ReloadingSslContext extends SslContext {
     delegate = WatchedValue.watchFiles(files, loader);
   }
 
+  /** Returns the context that a new connection uses. */
+  public SslContext getCurrent() {
+    return delegate.get();
+  }
+
   @Override
   public boolean isClient() {
     return delegate.get().isClient();

@@ -13,43 +13,90 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses lines of the form {@code TOKEN [name=NAME [RIGHT=PATTERN,...]...]}. An error quotes no
- * part of the file, because any word may be a misplaced token.
+ * Lines of the form {@code TOKEN [name=NAME [RIGHT=PATTERN,...]...]}, and comments that start with
+ * {@code #}. An error quotes no part of the file, because any word may be a misplaced token.
+ *
+ * @param principals of each token, in the order of the lines
  */
-final class TokenFile {
+record TokenFile(String text, Map<String, Principal> principals) {
   private static final Pattern FIELD = Pattern.compile("(name|read|add|write|admin)=(.*)");
 
-  private TokenFile() {}
+  /** Separators, headings and the comments of other formats. */
+  private static final Pattern DECORATION =
+      Pattern.compile("[^A-Za-z0-9]+|\\[.*]|(;|//|--|==)[A-Za-z=-]*|[A-Za-z-]+:");
 
-  /** Returns the principal of each token, in the order of the lines. */
-  static Map<String, Principal> readFile(Path file) {
-    List<String> lines;
+  /** A shorter prefix of a random token could be guessed. */
+  private static final int MIN_UNGUESSABLE_LENGTH = 16;
+
+  /** {@code previous} is the content that is in use, or null at a start. */
+  static TokenFile readFile(Path file, @Nullable TokenFile previous) {
+    String text;
     try {
-      lines = Files.readAllLines(file);
+      text = Files.readString(file).replaceFirst("^\uFEFF", "");
     } catch (IOException failure) {
       throw Arguments.createError("Cannot read the token file " + file + ": " + failure);
     }
+    List<String> lines = List.of(text.split("\\R", -1));
     Map<String, Principal> principals = new LinkedHashMap<>();
     for (int index = 0; index < lines.size(); index++) {
-      if (!lines.get(index).isBlank()) {
-        addLine(principals, "Line " + (index + 1) + " of " + file, lines.get(index));
+      String line = lines.get(index).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String location = "Line " + (index + 1) + " of " + file;
+      addLine(principals, location, line);
+      if (index == lines.size() - 1 && isTruncationSuspected(line, principals, previous)) {
+        throw Arguments.createError(
+            location
+                + " has no line feed, and may be the start of a longer line. If the file is complete, end it with a line feed");
       }
     }
     if (principals.isEmpty()) {
       throw Arguments.createError("The token file " + file + " has no token");
     }
-    return principals;
+    return new TokenFile(text, principals);
+  }
+
+  /**
+   * Returns whether a last {@code line} without a line feed may grant what its whole form would
+   * not. Many tools omit the last line feed, so this needs evidence from other lines. See
+   * journal/bugs/partial-token-file-grants-all-rights.md.
+   */
+  private static boolean isTruncationSuspected(
+      String line, Map<String, Principal> principals, @Nullable TokenFile previous) {
+    if (Principal.UNRESTRICTED.equals(principals.get(line))) {
+      return Stream.concat(
+              principals.entrySet().stream(),
+              previous == null ? Stream.empty() : previous.principals.entrySet().stream())
+          .anyMatch(known ->
+              !known.getValue().equals(Principal.UNRESTRICTED)
+                  || (known.getKey().length() > line.length()
+                      && (line.length() < MIN_UNGUESSABLE_LENGTH
+                          || known.getKey().startsWith(line))));
+    }
+    // The start of a pattern is the name of another segment.
+    return !line.endsWith("*")
+        && previous != null
+        && (previous.text.endsWith("\n")
+            || Pattern.compile(Pattern.quote(line) + "[^\\s,]").matcher(previous.text).find());
   }
 
   private static void addLine(Map<String, Principal> principals, String location, String line) {
-    List<String> words = List.of(line.strip().split("\\s+"));
+    List<String> words = List.of(line.split("\\s+"));
     // The end of a wrapped line would otherwise be a guessable token with every right.
     if (FIELD.matcher(words.get(0)).matches()) {
       throw Arguments.createError(location + " must start with a token, not with a field");
     }
     String token = Tokens.validateToken(location + ": the token", words.get(0));
+    if (words.size() == 1 && DECORATION.matcher(token).matches()) {
+      throw Arguments.createError(
+          location
+              + " looks like a separator or heading, but would be a token with every right. Start a comment with #");
+    }
     Principal principal =
         words.size() == 1
             ? Principal.UNRESTRICTED

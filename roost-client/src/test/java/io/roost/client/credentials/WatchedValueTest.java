@@ -22,7 +22,8 @@ class WatchedValueTest {
   void watchTokenFile(@TempDir Path directory) throws IOException {
     file = Files.writeString(directory.resolve("tokens"), "first\r\n\n second \n");
     tokens =
-        new WatchedValue<>(List.of(file), () -> List.copyOf(TokenFile.readFile(file).keySet()));
+        new WatchedValue<>(
+            List.of(file), () -> List.copyOf(TokenFile.readFile(file, null).principals().keySet()));
   }
 
   @Test

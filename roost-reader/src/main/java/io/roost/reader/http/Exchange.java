@@ -58,6 +58,7 @@ final class Exchange {
   private Runnable cleanup;
   private long timeoutMillis;
   private Operation operation = Operation.OTHER;
+  private @Nullable PreparedExpression query;
   private boolean isStreaming;
   private @Nullable String storeId;
 
@@ -109,7 +110,8 @@ final class Exchange {
 
   /** Parses {@code expression}, or throws {@code permission_denied} for an unreadable operand. */
   PreparedExpression prepareQuery(String expression) {
-    return frontEnd.services.checks().prepare(expression).authorizeRead(getPrincipal());
+    query = frontEnd.services.checks().prepare(expression).authorizeRead(getPrincipal());
+    return query;
   }
 
   /** Returns the context of the request, after {@link #validateHeaders}. */
@@ -212,16 +214,21 @@ final class Exchange {
     connection.execute(
         () -> {
           try {
+            if (query != null) {
+              var _ = query.authorizeRead(getPrincipal()); // The token file may have changed.
+            }
             frontEnd.services.resolver().checkStoreReachable();
-          } catch (RoostException outage) {
-            if (isStreaming && waitedMillis < OUTAGE_TIMEOUT_MILLIS) {
+          } catch (RoostException failure) {
+            if (isStreaming
+                && failure.getCode().isRetryable()
+                && waitedMillis < OUTAGE_TIMEOUT_MILLIS) {
               Runnable retry =
                   () -> submitChunk(head, chunk, written, waitedMillis + OUTAGE_POLL_MILLIS);
               var _ =
                   channel.eventLoop().schedule(retry, OUTAGE_POLL_MILLIS, TimeUnit.MILLISECONDS);
             } else {
               chunk.release();
-              written.completeExceptionally(outage);
+              written.completeExceptionally(failure);
             }
             return;
           }

@@ -313,15 +313,17 @@ final class NativeSession implements Session {
     List<IdRange> ranges = frame.getRanges();
     RequestedVersions versions = frontEnd.readVersions(prepared);
     ScanRunner runner = services.scans();
+    boolean isForwardingAllowed = frame.isForwardingAllowed();
     replyLater(
         requestId,
         Operation.SCAN,
-        frame.isForwardingAllowed()
+        // Only a peer's part has been admitted already.
+        isForwardingAllowed || !getPrincipal().isPeer()
             ? runner.runScan(
                 readContext(),
                 prepared.getExpression(),
                 versions,
-                (scans, query) -> scans.countRanges(query, ranges, true))
+                (scans, query) -> scans.countRanges(query, ranges, isForwardingAllowed))
             : runner.runPart(
                 readContext(),
                 prepared.getExpression(),

@@ -91,10 +91,21 @@ public record SegmentPolicy(
     return !expireAfter.isZero() && maxRemovedShare == 1;
   }
 
-  /** Returns whether this policy deletes a segment at an age at which {@code other} keeps it. */
-  public boolean expiresBefore(SegmentPolicy other) {
-    return expiresSegment()
-        && (!other.expiresSegment() || expireAfter.compareTo(other.expireAfter) < 0);
+  /**
+   * Returns whether changing {@code previous} to this policy lifts a guard, deletes data sooner, or
+   * changes which loads are valid.
+   */
+  public boolean isDestructiveChangeOf(SegmentPolicy previous) {
+    return maxRemovedShare > previous.maxRemovedShare
+        || retention.compareTo(previous.retention) < 0
+        || usesEventTime != previous.usesEventTime
+        || endsSooner(updateRetention, previous.updateRetention)
+        || endsSooner(expireAfter, previous.expireAfter);
+  }
+
+  /** A lifetime of 0 never ends. */
+  private static boolean endsSooner(Duration lifetime, Duration other) {
+    return !lifetime.isZero() && (other.isZero() || lifetime.compareTo(other) < 0);
   }
 
   /** Returns how many of a version's {@code cardinality} ids its successor may remove. */

@@ -8,4 +8,8 @@ public final class LoadDroppedException extends RoostException {
   public LoadDroppedException(String reason) {
     super(ErrorCode.INVALID_ARGUMENT, "The load was dropped, because " + reason);
   }
+
+  public LoadDroppedException(RoostException cause) {
+    super(cause.getCode(), "The load was dropped: " + cause.getMessage(), cause);
+  }
 }

@@ -1,7 +1,7 @@
 package io.roost.writer.service;
 
 import io.roost.storage.publish.LoadDroppedException;
-import java.util.Optional;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +21,6 @@ interface Caller {
   /** Returns a future that completes once one of the checks would throw. */
   CompletableFuture<?> getInterruption();
 
-  /** Describes this writer's end of the connection. */
-  Optional<WriterEndpoint> describeEndpoint(String writerId);
+  /** Returns this writer's end of the connection. */
+  InetSocketAddress getLocalAddress();
 }

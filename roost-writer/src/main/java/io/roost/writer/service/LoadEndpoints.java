@@ -6,12 +6,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Expression;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadDroppedException;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.Publisher;
@@ -125,9 +127,9 @@ final class LoadEndpoints {
     }
     String query = body.path("q").asString();
     String lastSeen = body.path("last_seen").asString("");
-    request.principal().checkRead(Expression.parse(query));
+    request.currentPrincipal().get().checkRead(Expression.parse(query));
     if (!lastSeen.isEmpty()) {
-      request.principal().checkRead(Expression.parse(lastSeen));
+      request.currentPrincipal().get().checkRead(Expression.parse(lastSeen));
     }
     LoadOptions options = preconditions.checkLoad(request, parseOptions(request, false), true);
     Long rowCount = request.getCount("expect_rows");
@@ -154,8 +156,8 @@ final class LoadEndpoints {
     long startNanos = System.nanoTime();
     SegmentLoader.EventResult result =
         loader.publishEvents(request.segment(), body.getEvents(), options);
-    Map<String, Object> fields = reportVersion(result.record(), startNanos);
-    fields.put("superseded_count", body.countSuperseded(result.applied()));
+    Map<String, @Nullable Object> fields = reportVersion(request, result.record(), startNanos);
+    fields.put("superseded_count", request.discloseCount(body.countSuperseded(result.applied())));
     return fields;
   }
 
@@ -175,7 +177,8 @@ final class LoadEndpoints {
       SegmentRequest request, Function<LoadOptions, VersionRecord> load) {
     request.checkEmptyBody(UNEXPECTED_BODY_MESSAGE);
     LoadOptions options = preconditions.checkLoad(request, parseOptions(request, true), false);
-    return runLoad(request, "", options, resolved -> reportPublish(() -> load.apply(resolved)));
+    return runLoad(
+        request, "", options, resolved -> reportPublish(request, () -> load.apply(resolved)));
   }
 
   private Map<String, ?> runLoad(
@@ -192,6 +195,11 @@ final class LoadEndpoints {
     Long base = request.getCount("base");
     Runnable callerCheck =
         () -> {
+          try {
+            request.checkRights();
+          } catch (RoostException denial) {
+            throw new LoadDroppedException(denial);
+          }
           if (isDroppedAfterClose && base == null && !request.getFlag("dry_run")) {
             caller.checkConnection();
           }
@@ -220,7 +228,7 @@ final class LoadEndpoints {
   private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {
     LoadRequest load = untimed.withAsOf(request.getAsOf());
     if (!request.getFlag("dry_run")) {
-      return reportPublish(() -> loader.publishQueued(load));
+      return reportPublish(request, () -> loader.publishQueued(load));
     }
     LoadPreview preview = loader.previewSegment(load, true);
     if (preview.refusal() != null) {
@@ -229,12 +237,13 @@ final class LoadEndpoints {
     return preview.getFields();
   }
 
-  private Map<String, ?> reportPublish(Supplier<VersionRecord> load) {
+  private Map<String, ?> reportPublish(SegmentRequest request, Supplier<VersionRecord> load) {
     long startNanos = System.nanoTime();
-    return reportVersion(load.get(), startNanos);
+    return reportVersion(request, load.get(), startNanos);
   }
 
-  private Map<String, Object> reportVersion(VersionRecord record, long startNanos) {
+  private Map<String, @Nullable Object> reportVersion(
+      SegmentRequest request, VersionRecord record, long startNanos) {
     metrics.publishDuration.observe((System.nanoTime() - startNanos) / 1e9);
     if (!record.equals(lastLoggedRecord.getAndSet(record))) {
       LOGGER.info(
@@ -243,15 +252,16 @@ final class LoadEndpoints {
           record.version(),
           record.getCardinality());
     }
-    return getResultFields(record);
+    return getResultFields(request, record);
   }
 
-  static Map<String, Object> getResultFields(VersionRecord record) {
-    Map<String, Object> fields = new LinkedHashMap<>();
+  static Map<String, @Nullable Object> getResultFields(
+      SegmentRequest request, VersionRecord record) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("segment", record.segment());
     fields.put("version", record.version());
     fields.put("version_tag", TaggedVersion.formatTag(record.getTag()));
-    fields.put("cardinality", record.getCardinality());
+    fields.put("cardinality", request.discloseCount(record.getCardinality()));
     return fields;
   }
 
@@ -285,6 +295,7 @@ final class LoadEndpoints {
     boolean needsPermit = request.isSmall();
     return content ->
         listener -> {
+          request.checkRights(); // The caller decides how long its body takes.
           String name = "request body";
           Input input =
               isFormData ? Input.ofFormData(name, content) : Input.ofStream(name, content);

@@ -19,7 +19,10 @@ import org.slf4j.LoggerFactory;
 
 /** The client of another writer. Blocking and thread-safe. */
 final class PeerWriter implements AutoCloseable {
-  /** In a forwarded request, its receiver. In the response of {@code /readyz}, its sender. */
+  /**
+   * In a forwarded request, its receiver, a space and a nonce of {@link StoreProofs}. In the
+   * response of {@code /readyz}, its sender.
+   */
   static final String WRITER_ID_HEADER = "Roost-Writer-Id";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerWriter.class);
@@ -49,11 +52,13 @@ final class PeerWriter implements AutoCloseable {
   }
 
   final WriterEndpoint endpoint;
+  final String storeProof;
   private final HttpClient client;
   private final AtomicInteger activeCount = new AtomicInteger();
   private final CompletableFuture<Boolean> closure = new CompletableFuture<>();
 
-  PeerWriter(WriterEndpoint endpoint) {
+  PeerWriter(WriterEndpoint endpoint, String storeProof) {
+    this.storeProof = storeProof;
     this.endpoint = endpoint;
     this.client = endpoint.createClient();
   }
@@ -90,7 +95,7 @@ final class PeerWriter implements AutoCloseable {
       builder
           .uri(endpoint.createUri(request.head().uri()))
           .method(request.head().method().name(), HttpRequest.BodyPublishers.ofByteArray(body))
-          .header(WRITER_ID_HEADER, endpoint.writerId());
+          .header(WRITER_ID_HEADER, endpoint.writerId() + " " + storeProof);
       for (String name : FORWARDED_HEADERS) {
         request.head().headers().getAll(name).forEach(value -> builder.header(name, value));
       }

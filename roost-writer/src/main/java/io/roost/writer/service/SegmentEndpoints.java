@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +132,7 @@ final class SegmentEndpoints {
       QueryParameters parameters,
       InputStream body,
       Caller caller,
-      Principal principal) {
+      Supplier<Principal> currentPrincipal) {
     Matcher path = PATH.matcher(parameters.getPath());
     if (!path.matches()) {
       return null;
@@ -159,7 +160,8 @@ final class SegmentEndpoints {
         content,
         digest,
         caller,
-        principal,
+        currentPrincipal.get(),
+        currentPrincipal,
         System.nanoTime());
   }
 
@@ -170,10 +172,10 @@ final class SegmentEndpoints {
           "The load id has an unescaped '+', which is a space in the parameter load_id but not in a path. Write %20 if the load's URL had '+', or %2B if it had %2B");
     }
     Optional<VersionRecord> winner = publisher.cancelLoad(request.segment(), request.resourceId());
-    Map<String, Object> fields = new LinkedHashMap<>();
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("segment", request.segment());
     fields.put("cancelled", winner.isEmpty());
-    winner.map(LoadEndpoints::getResultFields).ifPresent(fields::putAll);
+    winner.map(record -> LoadEndpoints.getResultFields(request, record)).ifPresent(fields::putAll);
     return fields;
   }
 
@@ -248,8 +250,8 @@ final class SegmentEndpoints {
               request.caller().checkConnection();
               SegmentPolicy next =
                   policy.withChanges(share, retention, usesEventTime, updateRetention, expireAfter);
-              if (next.expiresBefore(policy)) {
-                request.checkRight(Right.WRITE); // An expiry is a deletion.
+              if (next.isDestructiveChangeOf(policy)) {
+                request.checkRight(Right.WRITE);
               }
               return next;
             })

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -25,6 +26,9 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param resourceId the rest of the path after the route's fixed part, such as a load id
  * @param digest covers the method, the URI and the bytes that have been read from {@code body}
+ * @param principal the token's name and rights when the request arrived
+ * @param currentPrincipal follows the token file, and throws once the token is removed.
+ *     Thread-safe.
  * @param arrivalNanos when the event loop read the headers, as {@link System#nanoTime} returns it
  */
 record SegmentRequest(
@@ -37,18 +41,20 @@ record SegmentRequest(
     MessageDigest digest,
     Caller caller,
     Principal principal,
+    Supplier<Principal> currentPrincipal,
     long arrivalNanos) {
   private static final int MAX_SMALL_UPDATE_LENGTH = 16 << 10;
   static final int MAX_JSON_LENGTH = 384 << 10;
   static final int MAX_FORWARDED_LENGTH = 1 << 20;
 
-  /** Throws {@code permission_denied} unless the token allows the route and the parameters. */
+  /** Throws unless the token still exists, and allows the route and the parameters. */
   void checkRights() {
     // An addition with a base can create its segment, which could revive a deleted opt-out list.
     if (route.kind() == Route.Kind.UPLOAD && !isPlainAddition()) {
       checkRight(Right.WRITE);
     }
-    if (route.rights().stream().noneMatch(right -> principal.hasRight(right, segment))) {
+    Principal current = currentPrincipal.get();
+    if (route.rights().stream().noneMatch(right -> current.hasRight(right, segment))) {
       checkRight(route.rights().getFirst());
     }
     // The store records the start version of a load id.
@@ -66,7 +72,8 @@ record SegmentRequest(
 
   /** Completes {@link #checkRights} for a forwardable request whose body is {@code content}. */
   void checkBodyRights(byte[] content) {
-    if (route.kind() == Route.Kind.EVENTS && !principal.hasRight(Right.WRITE, segment)) {
+    if (route.kind() == Route.Kind.EVENTS
+        && !currentPrincipal.get().hasRight(Right.WRITE, segment)) {
       var _ = withBody(new ByteArrayInputStream(content)).readEvents();
     }
   }
@@ -81,7 +88,14 @@ record SegmentRequest(
   }
 
   void checkRight(Right right) {
-    principal.checkRight(right, segment);
+    currentPrincipal.get().checkRight(right, segment);
+  }
+
+  /** Returns {@code count}, or null for a token that may only add, to which it reveals members. */
+  @Nullable Long discloseCount(long count) {
+    return principal.hasRight(Right.READ, segment) || principal.hasRight(Right.WRITE, segment)
+        ? count
+        : null;
   }
 
   /** Returns whether the request needs little memory while it waits. */
@@ -120,6 +134,7 @@ record SegmentRequest(
         digest,
         caller,
         principal,
+        currentPrincipal,
         arrivalNanos);
   }
 
@@ -164,6 +179,7 @@ record SegmentRequest(
 
   byte[] readBody(int maxLength) {
     byte[] content = SpooledBody.readBytes(body, maxLength + 1);
+    checkRights(); // The caller decides how long its body takes.
     if (content.length > maxLength) {
       throw Arguments.createError("The body has more than " + maxLength + " bytes");
     }

@@ -1,6 +1,7 @@
 package io.roost.writer.service;
 
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.ssl.SslContext;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StoreIdentity;
@@ -12,6 +13,7 @@ import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.io.ByteArrayInputStream;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -49,11 +51,19 @@ final class UpdateRouter implements AutoCloseable {
   private final StoreIdentity storeIdentity;
   private final Publisher publisher;
   private final WriterMetrics metrics;
+  private final @Nullable SslContext tls;
+  private final StoreProofs proofs;
   private final Map<String, SegmentRoute> routes = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   UpdateRouter(
-      ObjectStore store, StoreIdentity storeIdentity, Publisher publisher, WriterMetrics metrics) {
+      ObjectStore store,
+      StoreIdentity storeIdentity,
+      Publisher publisher,
+      WriterMetrics metrics,
+      @Nullable SslContext tls) {
+    this.tls = tls;
+    this.proofs = new StoreProofs(store);
     this.store = store;
     this.storeIdentity = storeIdentity;
     this.publisher = publisher;
@@ -69,9 +79,13 @@ final class UpdateRouter implements AutoCloseable {
   FullHttpResponse serveRequest(
       SegmentRequest request, Function<SegmentRequest, FullHttpResponse> localHandler) {
     String receiverId = request.head().headers().get(PeerWriter.WRITER_ID_HEADER);
-    if (receiverId != null && !receiverId.equals(writerId)) {
+    if (receiverId != null
+        && !(receiverId.startsWith(writerId + " ")
+            && proofs.verifyProof(receiverId.substring(writerId.length() + 1)))) {
       throw new RoostException(
-          ErrorCode.OVERLOADED, PeerWriter.WRITER_ID_HEADER + " names another writer");
+          ErrorCode.OVERLOADED,
+          PeerWriter.WRITER_ID_HEADER
+              + " names another writer, or a nonce that this writer's store lacks");
     }
     if (!request.isForwardable()) {
       return localHandler.apply(request);
@@ -98,12 +112,10 @@ final class UpdateRouter implements AutoCloseable {
       route.lastUseNanos = System.nanoTime();
       return;
     }
-    request
-        .caller()
-        .describeEndpoint(writerId)
-        .map(self -> new SegmentRoute(request.segment(), self))
-        .filter(created -> routes.putIfAbsent(created.segment, created) == null)
-        .ifPresent(created -> VirtualThreads.startThread(created::followLeader));
+    var created = new SegmentRoute(request.segment(), request.caller().getLocalAddress());
+    if (routes.putIfAbsent(created.segment, created) == null) {
+      VirtualThreads.startThread(created::followLeader);
+    }
   }
 
   private FullHttpResponse forwardRequest(
@@ -141,7 +153,7 @@ final class UpdateRouter implements AutoCloseable {
   /** One thread writes {@code leader}. */
   private final class SegmentRoute {
     private final String segment;
-    private final WriterEndpoint self;
+    private final InetSocketAddress localAddress;
 
     /** Null unless another writer leads, and was ready at the last refresh. */
     private volatile @Nullable PeerWriter leader;
@@ -154,9 +166,9 @@ final class UpdateRouter implements AutoCloseable {
     /** Whether the last read saw a write. A disk snapshot has the original's store id and hints. */
     private boolean hasHintChanged;
 
-    SegmentRoute(String segment, WriterEndpoint self) {
+    SegmentRoute(String segment, InetSocketAddress localAddress) {
       this.segment = segment;
-      this.self = self;
+      this.localAddress = localAddress;
     }
 
     void followLeader() {
@@ -182,9 +194,10 @@ final class UpdateRouter implements AutoCloseable {
 
     private void refreshLeader(String key) throws InterruptedException {
       PeerWriter current = leader;
+      WriterEndpoint self = WriterEndpoint.describeSelf(writerId, localAddress, tls);
       WriterEndpoint named = current == null ? self : current.endpoint;
       try {
-        named = readLeader(key);
+        named = readLeader(key).orElse(self);
       } catch (StoreException failure) {
         LOGGER.debug("Cannot read the leader of {}: {}", segment, failure.getMessage());
         hintChangeNanos = System.nanoTime();
@@ -199,9 +212,9 @@ final class UpdateRouter implements AutoCloseable {
       setLeader(null);
       // A token that arrived over TLS never leaves without it.
       if (!named.writerId().equals(writerId) && named.usesTls() == self.usesTls()) {
-        var peer = new PeerWriter(named);
+        var peer = new PeerWriter(named, StoreProofs.createNonce());
         boolean isReady = peer.checkReadiness();
-        if (isReady && hasHintChanged) {
+        if (isReady && hasHintChanged && proofs.storeProof(peer.storeProof)) {
           setLeader(peer);
           return;
         }
@@ -217,14 +230,14 @@ final class UpdateRouter implements AutoCloseable {
       }
     }
 
-    /** Returns {@code self} if the hint is missing or malformed. */
-    private WriterEndpoint readLeader(String key) {
+    /** Returns empty if the hint is missing or malformed. */
+    private Optional<WriterEndpoint> readLeader(String key) {
       Optional<StoredObject> hint = store.get(key);
       String etag = hint.map(StoredObject::etag).orElse("");
       hasHintChanged = hintEtag != null && !hintEtag.equals(etag);
       hintChangeNanos = hasHintChanged ? System.nanoTime() : hintChangeNanos;
       hintEtag = etag;
-      return hint.flatMap(object -> WriterEndpoint.decode(object.content())).orElse(self);
+      return hint.flatMap(object -> WriterEndpoint.decode(object.content()));
     }
 
     private void setLeader(@Nullable PeerWriter next) {
@@ -233,6 +246,7 @@ final class UpdateRouter implements AutoCloseable {
       if (previous != null && !previous.equals(next)) {
         LOGGER.info("Stopped forwarding updates of {} to {}", segment, previous.endpoint.address());
         previous.close();
+        VirtualThreads.startThread(() -> proofs.deleteProof(previous.storeProof));
       }
       if (next != null && !next.equals(previous)) {
         LOGGER.info("Forwarding updates of {} to {}", segment, next.endpoint.address());

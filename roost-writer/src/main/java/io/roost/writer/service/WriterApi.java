@@ -115,7 +115,9 @@ final class WriterApi {
       Caller caller,
       Principal principal,
       Consumer<FullHttpResponse> responder) {
-    SegmentRequest call = endpoints.matchRequest(request, parameters, body, caller, principal);
+    SegmentRequest call =
+        endpoints.matchRequest(
+            request, parameters, body, caller, () -> token.authenticate(request));
     if (call == null) {
       VirtualThreads.startThread(() ->
           responder.accept(

@@ -19,17 +19,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.roost.storage.publish.LoadDroppedException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,9 +47,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   private final RequestBody body;
   private final CompletableFuture<Boolean> interruption = new CompletableFuture<>();
 
-  // A closed channel has neither.
+  // A closed channel has none.
   private final InetSocketAddress localAddress;
-  private final @Nullable SslHandler tls;
 
   private ScheduledFuture<?> closeTimer;
   private boolean hasRequest;
@@ -66,7 +62,6 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   WriterConnection(Channel channel, WriterApi api, Duration readTimeout) {
     this.channel = channel;
     this.localAddress = (InetSocketAddress) channel.localAddress();
-    this.tls = channel.pipeline().get(SslHandler.class);
     this.api = api;
     this.readTimeout = readTimeout;
     this.body = new RequestBody(() -> runIfOpen(this::requestBytes), readTimeout);
@@ -148,8 +143,8 @@ final class WriterConnection extends SimpleChannelInboundHandler<Object> impleme
   }
 
   @Override
-  public Optional<WriterEndpoint> describeEndpoint(String writerId) {
-    return WriterEndpoint.describeConnection(writerId, localAddress, tls);
+  public InetSocketAddress getLocalAddress() {
+    return localAddress;
   }
 
   /**

@@ -2,8 +2,9 @@ package io.roost.writer.service;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import io.roost.server.ServerTls;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,16 +27,15 @@ record WriterEndpoint(String writerId, String address, String fingerprint) {
   private static final Pattern FORMAT =
       Pattern.compile("([0-9a-f-]+) ([0-9.]+:\\d+|\\[[0-9a-f:.]+]:\\d+) ([0-9a-f]{64}|) \\S+");
 
-  /** Returns empty if {@code tls} has resumed a session without its certificate. */
-  static Optional<WriterEndpoint> describeConnection(
-      String writerId, InetSocketAddress localAddress, @Nullable SslHandler tls) {
-    String address = NetUtil.toSocketAddressString(localAddress);
-    return tls == null
-        ? Optional.of(new WriterEndpoint(writerId, address, ""))
-        : Optional.ofNullable(tls.engine().getSession().getLocalCertificates())
-            .map(chain ->
-                new WriterEndpoint(
-                    writerId, address, FingerprintTrustManager.computeFingerprint(chain[0])));
+  /** Describes this process as a new connection to {@code localAddress} finds it. */
+  static WriterEndpoint describeSelf(
+      String writerId, InetSocketAddress localAddress, @Nullable SslContext tls) {
+    return new WriterEndpoint(
+        writerId,
+        NetUtil.toSocketAddressString(localAddress),
+        tls == null
+            ? ""
+            : FingerprintTrustManager.computeFingerprint(ServerTls.getCertificate(tls)));
   }
 
   /** Returns empty unless {@code content} is a result of {@link #encode}. */

@@ -69,7 +69,7 @@ public final class WriterServer implements AutoCloseable {
     maintenance = new Maintenance(store, publisher, metrics);
     storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
-    router = new UpdateRouter(loadStore, storeIdentity, publisher, metrics);
+    router = new UpdateRouter(loadStore, storeIdentity, publisher, metrics, settings.tls());
     api =
         new WriterApi(
             settings.token(),

@@ -19,6 +19,7 @@ import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +55,11 @@ class PeerWriterTest {
       Thread.sleep(20);
       var match = header.matcher(sendRequest("GET /readyz", ""));
       if (match.find()) {
-        peer = new PeerWriter(new WriterEndpoint(match.group(1), "" + server.getAddress(), ""));
+        peer =
+            new PeerWriter(
+                new WriterEndpoint(match.group(1), "" + server.getAddress(), ""),
+                StoreProofs.createNonce());
+        assertThat(new StoreProofs(store).storeProof(peer.storeProof)).isTrue();
       }
     }
   }
@@ -96,7 +101,7 @@ class PeerWriterTest {
                 new QueryParameters(uri),
                 InputStream.nullInputStream(),
                 new ConnectedCaller(),
-                ADDER);
+                () -> ADDER);
     return peer.forwardRequest(request, body.getBytes(UTF_8));
   }
 
@@ -123,8 +128,8 @@ class PeerWriterTest {
     }
 
     @Override
-    public Optional<WriterEndpoint> describeEndpoint(String writerId) {
-      return Optional.empty();
+    public InetSocketAddress getLocalAddress() {
+      return new InetSocketAddress(0);
     }
   }
 }

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -183,6 +185,57 @@ class UpdateRouterTest {
   }
 
   @Test
+  void aReplicaWithTheSameStoreIdDoesNotChangeItsOriginal() throws Exception {
+    startForwarding();
+    ObjectStore replica = createStore();
+    var writer = new Writer(replica);
+    // Replication keeps modification times, so the replica has the original's id and hint key.
+    var identity = new StoreIdentity(replica);
+    identity.refreshIds();
+    String key = UpdateRouter.getLeaderKey(identity.getIds().getFirst(), "a");
+    writer.beforeRequest =
+        request -> {
+          if (request.equals("GET " + key)) {
+            replica.put(key, readHint(store).orElseThrow().content(), WriteCondition.NONE);
+          }
+        };
+
+    while (writer.exchange(formatHead("GET /metrics")).contains("updates_total 0")) {
+      follower.addContendedId(); // The leader renews its hint.
+      writer.addContendedId();
+      assertThat(readIds().contains(nextId)).isFalse();
+    }
+  }
+
+  @Test
+  void theHintNamesARenewedCertificate(@TempDir Path directory) throws Exception {
+    List<X509Bundle> identities = List.of(createIdentity(), createIdentity());
+    Path file = directory.resolve("identity.pem");
+    Files.writeString(
+        file, identities.getFirst().getCertificatePEM() + identities.getFirst().getPrivateKeyPEM());
+    tls = ServerTls.watchContext(file, file);
+    trustCertificates(
+        Files.writeString(
+            directory.resolve("ca.pem"),
+            identities.getFirst().getCertificatePEM() + identities.getLast().getCertificatePEM()));
+    leader = new Writer(store);
+
+    for (X509Bundle identity : identities) {
+      Files.writeString(file, identity.getCertificatePEM() + identity.getPrivateKeyPEM());
+      String expected = FingerprintTrustManager.computeFingerprint(identity.getCertificate());
+      while (readLeader(store).filter(named -> named.fingerprint().equals(expected)).isEmpty()) {
+        leader.addContendedId();
+      }
+    }
+
+    try (var peer = new PeerWriter(readLeader(store).orElseThrow(), "")) {
+      while (!peer.checkReadiness()) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
   void aWriterRefusesARequestForAnotherProcess() {
     String request = formatPut("mode=add&load_id=x", PeerWriter.WRITER_ID_HEADER + ": 1\r\n", 7);
 
@@ -199,11 +252,12 @@ class UpdateRouterTest {
     }
     WriterEndpoint named = readLeader(store).orElseThrow();
 
-    try (var intact = new PeerWriter(named);
+    try (var intact = new PeerWriter(named, "");
         var otherId =
-            new PeerWriter(new WriterEndpoint("1", named.address(), named.fingerprint()));
+            new PeerWriter(new WriterEndpoint("1", named.address(), named.fingerprint()), "");
         var otherCertificate =
-            new PeerWriter(new WriterEndpoint(named.writerId(), named.address(), "0".repeat(64)))) {
+            new PeerWriter(
+                new WriterEndpoint(named.writerId(), named.address(), "0".repeat(64)), "")) {
       while (!intact.checkReadiness()) {
         Thread.sleep(20);
       }
@@ -251,14 +305,21 @@ class UpdateRouterTest {
     }
   }
 
+  private static X509Bundle createIdentity() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=writer.example")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
   private void enableTls() throws Exception {
-    X509Bundle identity =
-        new CertificateBuilder()
-            .subject("CN=writer.example")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
+    X509Bundle identity = createIdentity();
     Path certificate = identity.toTempCertChainPem().toPath();
     tls = ServerTls.loadContext(certificate, identity.toTempPrivateKeyPem().toPath());
+    trustCertificates(certificate);
+  }
+
+  private void trustCertificates(Path certificate) {
     socketFactory =
         ((JdkSslContext) Transports.createClientTlsContext(certificate))
             .context()

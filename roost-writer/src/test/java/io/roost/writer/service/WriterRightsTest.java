@@ -1,5 +1,6 @@
 package io.roost.writer.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -16,7 +17,11 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,6 +35,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,6 +44,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tries every request of a writer with every set of rights. A new request needs a row here. */
 @Timeout(300)
@@ -81,6 +89,7 @@ class WriterRightsTest {
   private volatile CompletableFuture<Boolean> uploadGate = CompletableFuture.completedFuture(true);
   @AutoClose private final Publisher publisher = new Publisher(backend);
   @AutoClose private WriterServer server;
+  private Path tokenFile;
 
   @AutoClose
   private final HttpClient client =
@@ -108,7 +117,8 @@ class WriterRightsTest {
     Tokens readTokens =
         Tokens.watchFile(
             Files.write(directory.resolve("read"), List.of("both", formatLine("token-add"))));
-    Tokens tokens = Tokens.watchFile(Files.write(directory.resolve("publish"), lines));
+    tokenFile = Files.write(directory.resolve("publish"), lines);
+    Tokens tokens = Tokens.watchFile(tokenFile);
     server =
         new WriterServer(
             new WriterSettings(
@@ -189,20 +199,30 @@ class WriterRightsTest {
     }
   }
 
-  /** The readers' token has {@code admin=*}, and must not delete a segment by its expiry. */
+  /** The readers' token has {@code admin=*}, and must not delete data or lift a guard. */
   @Test
-  void onlyWriteAdvancesAnExpiry() {
+  void aDestructivePolicyChangeNeedsWrite() {
     createSegment("t.a", false);
     String rows =
         """
         403 token-admin expire_after_seconds=9000
-        200 token-admin expire_after_seconds=9000&max_removed_share=0
+        403 token-admin expire_after_seconds=9000&max_removed_share=0
+        200 token-write-admin expire_after_seconds=9000
+        200 token-admin max_removed_share=0
+        403 token-admin max_removed_share=0.5
         403 token-admin max_removed_share=1
         200 token-write-admin max_removed_share=1
         403 token-admin expire_after_seconds=8999
         200 token-admin retention_seconds=3600
+        403 token-admin retention_seconds=3599
         200 token-admin expire_after_seconds=9001
         200 token-admin expire_after_seconds=0
+        403 token-admin update_retention_seconds=1
+        200 token-admin update_retention_seconds=0
+        403 token-admin update_retention_seconds=99999999
+        403 token-admin event_time=true
+        200 token-write-admin event_time=true
+        403 token-admin event_time=false
         """;
     for (String row : rows.lines().toList()) {
       String[] fields = row.split(" ", -1);
@@ -212,6 +232,75 @@ class WriterRightsTest {
       assertThat(sendRequest(fields[1], "PATCH", target, "").join().statusCode())
           .as(row)
           .isEqualTo(Integer.parseInt(fields[0]));
+    }
+  }
+
+  @Test
+  void anAdderLearnsNoMembershipFromAResponse() {
+    createSegment("t.a", false);
+    createSegment("t.b", true);
+    for (int id : List.of(1, 7)) {
+      long version = publisher.readVersion("t.a") + 1;
+      String events =
+          "{\"events\": [{\"id\": %d, \"action\": \"add\", \"as_of\": \"2020-01-01T00:00:00Z\"}]}"
+              .formatted(id);
+      assertThat(
+              sendRequest("token-add", "PUT", "/v1/segments/t.a?mode=add&load_id=" + id, "" + id)
+                  .join()
+                  .body())
+          .contains("\"version\":" + version, "\"cardinality\":null");
+      assertThat(
+              sendRequest("token-add", "DELETE", "/v1/segments/t.a/loads/" + id, "").join().body())
+          .contains("\"cardinality\":null");
+      assertThat(sendRequest("token-add", "POST", "/v1/segments/t.b/events", events).join().body())
+          .contains("\"version\":" + version, "\"cardinality\":null", "\"superseded_count\":null");
+    }
+    assertThat(
+            sendRequest("token-read-add", "PUT", "/v1/segments/t.a?mode=add&load_id=x", "8")
+                .join()
+                .body())
+        .contains("\"cardinality\":4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mode=add&load_id=a", "mode=remove&start_version=1", "base=1"})
+  void anUploadDoesNotCommitAfterItsTokenIsRemoved(String query) throws IOException {
+    createSegment("t.a", false);
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().port())) {
+      String head =
+          "PUT /v1/segments/t.a?"
+              + query
+              + " HTTP/1.1\r\nAuthorization: Bearer token-write\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      assertThat(response.readLine()).contains("100 Continue");
+
+      removeRestrictedTokens();
+      socket.getOutputStream().write("1\n".getBytes(UTF_8));
+
+      assertThat(response.lines()).contains("HTTP/1.1 401 Unauthorized");
+    }
+    assertThat(publisher.readVersion("t.a")).isEqualTo(1);
+  }
+
+  @Test
+  void aReplacementChecksItsTokenBeforeItCommits() throws Exception {
+    createSegment("t.a", false);
+    uploadGate = new CompletableFuture<>();
+    var response = sendRequest("token-write", "PUT", "/v1/segments/t.a?base=1", "7");
+    blockedUploads.acquire();
+
+    removeRestrictedTokens();
+    uploadGate.complete(true);
+
+    assertThat(response.join().statusCode()).isEqualTo(401);
+    assertThat(publisher.readVersion("t.a")).isEqualTo(1);
+  }
+
+  private void removeRestrictedTokens() throws IOException {
+    Files.writeString(tokenFile, "bare\n");
+    while (sendRequest("monitor", "GET", "/metrics", "").join().statusCode() != 401) {
+      LockSupport.parkNanos(20_000_000);
     }
   }
 
