@@ -36,6 +36,7 @@ import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.VersionTimeline;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
@@ -495,6 +496,7 @@ public final class PointerRepairer {
         data = ObjectUploader.uploadObject(store, environment.createRetrier(), key, ids);
       }
       Map<String, String> notes = new HashMap<>(gapNotes);
+      notes.putAll(VersionTimeline.createCurrentNotes(store, environment));
       if (source != null) {
         notes.put(COPY_NOTE, source.getObjectKey());
       }

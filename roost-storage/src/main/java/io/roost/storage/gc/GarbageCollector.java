@@ -22,6 +22,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.PendingUpload;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -383,16 +385,25 @@ public final class GarbageCollector {
           break;
         }
       }
-      applyLifetimes(stored.pointer());
+      applyLifetimes(entry, stored);
     }
 
     /** An unknown setting of a later release may restrict these deletions. */
-    private void applyLifetimes(Pointer pointer) {
+    private void applyLifetimes(CatalogEntry entry, StoredPointer stored) {
+      Pointer pointer = stored.pointer();
       if (!pointer.settings().extensions().isEmpty()) {
         return;
       }
       String key = Pointer.getKey(pointer.segment());
-      long freedBytes = updateExpirer.deleteUpdates(pointer, clock, isDryRun);
+      // As for a fenced upload, the fence may be on a restored copy of the pointer.
+      BooleanSupplier fence =
+          () ->
+              pointer.history().reversed().stream()
+                      .limit(1)
+                      .noneMatch(VersionRecord::mayHaveUnrecordedSuccessor)
+                  && fenceUploads(new CollectorAction(Kind.FENCE_UPLOADS, key), stored)
+                  && verifyPointer(entry).getPointer().equals(pointer.withNextEpoch());
+      long freedBytes = updateExpirer.deleteUpdates(pointer, clock, isDryRun, fence);
       if (freedBytes > 0) {
         actions.add(new CollectorAction(Kind.DELETE_UPDATE_IDS, key, freedBytes));
       }
@@ -483,15 +494,20 @@ public final class GarbageCollector {
     private void applySegmentAction(CollectorAction action, StoredPointer stored) {
       switch (action.kind()) {
         case AWAIT_RETENTION -> actions.add(action);
-        case FENCE_UPLOADS -> {
-          Pointer fenced = stored.pointer().withNextEpoch();
-          if (putObject(action, fenced.encode(), stored.getWriteCondition()) && !isDryRun) {
-            evidence.recordSettings(fenced);
-          }
-        }
+        case FENCE_UPLOADS -> fenceUploads(action, stored);
         case DELETE_LOSING_UPLOAD, DELETE_FENCED_UPLOAD -> deleteObject(action);
         default -> applyMarkAction(action);
       }
+    }
+
+    /** Returns false if {@code stored} has been replaced. */
+    private boolean fenceUploads(CollectorAction action, StoredPointer stored) {
+      Pointer fenced = stored.pointer().withNextEpoch();
+      boolean isApplied = putObject(action, fenced.encode(), stored.getWriteCondition());
+      if (isApplied && !isDryRun) {
+        evidence.recordSettings(fenced);
+      }
+      return isApplied;
     }
 
     private void announcePointers() {

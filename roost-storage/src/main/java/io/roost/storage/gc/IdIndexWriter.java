@@ -46,7 +46,7 @@ final class IdIndexWriter {
     }
     Pointer pointer = metadata.readPointer(segment).pointer();
     long endVersion = getEndVersion(Math.min(entry.version(), pointer.getVersion()));
-    if (!retrier.call(() -> UpdateIds.hasObjects(store, segment))
+    if (UpdateIds.listFirstObjects(store, retrier, segment).isEmpty()
         || writeMissingBlocks(pointer, endVersion)) {
       completedVersions.put(segment, endVersion);
     }

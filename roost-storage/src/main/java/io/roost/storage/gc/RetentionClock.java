@@ -38,7 +38,11 @@ final class RetentionClock {
 
   /** Returns the content of a mark whose retention time starts now. */
   byte[] encodeMark(String key) {
-    return RetentionMark.encodeTime(key, monotonicClock.getCurrentTime());
+    return RetentionMark.encodeTime(key, getCurrentTime());
+  }
+
+  RetentionMark.StartTime getCurrentTime() {
+    return monotonicClock.getCurrentTime();
   }
 
   /** Returns the state on the store's clock alone, which proves no expiry. */
@@ -94,6 +98,15 @@ final class RetentionClock {
     return !storeTime.isBefore(deadline.storeTime().plus(duration))
         && !monotonicClock.getCurrentTime().wallTime().isBefore(deadline.wallTime().plus(duration))
         && monotonicClock.computeLoggedAge(deadline.storeTime()).compareTo(duration) >= 0;
+  }
+
+  /** As above, and also requires the monotonic clock of {@code start} if this process has it. */
+  boolean hasPassed(Deadline deadline, RetentionMark.StartTime start) {
+    return hasPassed(deadline)
+        && monotonicClock
+            .findAge(start)
+            .map(age -> age.compareTo(deadline.duration()) >= 0)
+            .orElse(true);
   }
 
   private static MarkState classifyAge(Duration age, Duration retention) {

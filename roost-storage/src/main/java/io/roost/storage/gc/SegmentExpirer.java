@@ -3,17 +3,15 @@ package io.roost.storage.gc;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.ExpiryMark;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
-import io.roost.storage.metadata.UpdateMarker;
-import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
-import java.time.Instant;
+import io.roost.storage.store.WriteCondition;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -22,7 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>The age counts from the first collection that saw the version with such a policy. The clock
  * log has no reading at the publication, so it cannot show that the clocks were behind then. See
- * journal/bugs/clocks-behind-expire-segment.md.
+ * journal/bugs/clocks-behind-expire-segment.md. A policy change that turns the expiry on deletes
+ * the {@link ExpiryMark} first, so no time under an earlier expiry counts.
  *
  * <p>Invariant: the tombstone replaces exactly the version and the policy revision that were
  * judged, however long the collector stalls.
@@ -56,18 +55,24 @@ final class SegmentExpirer {
       deadlines.remove(segment);
       return false;
     }
-    VersionRecord record = pointer.history().getLast();
-    Optional<Instant> seenTime =
-        UpdateMarker.FIRST_UNSEEN.readTimeAfter(metadata, segment, record.version());
-    if (seenTime.isEmpty() && !isDryRun) {
-      UpdateMarker.FIRST_UNSEEN.raiseVersion(store, environment, segment, record.version() + 1);
+    ExpiryMark mark =
+        ExpiryMark.readMark(metadata, segment)
+            .filter(found -> found.version() >= pointer.getVersion())
+            .orElse(null);
+    if (mark == null) {
+      if (!isDryRun) {
+        byte[] content =
+            ExpiryMark.encodeMark(segment, pointer.getVersion(), clock.getCurrentTime());
+        environment
+            .createRetrier()
+            .run(() -> store.put(ExpiryMark.getKey(segment), content, WriteCondition.NONE));
+      }
+      deadlines.put(segment, clock.createDeadline(policy.expireAfter()));
+      return false;
     }
-    Deadline deadline =
-        seenTime
-            .map(storeTime -> Deadline.of(record, storeTime, policy.expireAfter()))
-            .orElseGet(() -> clock.createDeadline(policy.expireAfter()));
+    var deadline = new Deadline(mark.start().wallTime(), mark.storeTime(), policy.expireAfter());
     deadlines.put(segment, deadline);
-    return clock.hasPassed(deadline) && (isDryRun || publishTombstone(pointer));
+    return clock.hasPassed(deadline, mark.start()) && (isDryRun || publishTombstone(pointer));
   }
 
   private boolean publishTombstone(Pointer pointer) {

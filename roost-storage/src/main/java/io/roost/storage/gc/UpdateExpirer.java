@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -63,29 +64,89 @@ final class UpdateExpirer {
     return timer != null && clock.hasPassed(timer.deadline());
   }
 
-  /** Returns the bytes that it deleted, or would delete, for the verified {@code pointer}. */
-  long deleteUpdates(Pointer pointer, RetentionClock clock, boolean isDryRun) {
+  /**
+   * Returns the bytes that it deleted, or would delete, for the verified {@code pointer}.
+   *
+   * @param fence raises the epoch of {@code pointer}, and returns false if that has been replaced
+   */
+  long deleteUpdates(
+      Pointer pointer, RetentionClock clock, boolean isDryRun, BooleanSupplier fence) {
     String segment = pointer.segment();
     Duration retention = pointer.policy().updateRetention();
     Timer timer = timers.get(segment);
     if (timer != null && timer.retention().equals(retention) && !isDue(segment, clock)) {
       return 0;
     }
-    if (retention.isZero()
-        || (pointer.history().size() == pointer.getVersion()
-            && pointer.history().stream().allMatch(VersionKind.OVERWRITE::matchesRecord))) {
+    if (retention.isZero()) {
       timers.remove(segment);
       return 0;
     }
     timers.put(segment, new Timer(retention, Deadline.PASSED));
-    return retrier.call(() -> UpdateIds.hasObjects(store, segment))
-        ? deleteExpired(pointer, clock, isDryRun)
-        : finishSegment(pointer, clock.createDeadline(retention), isDryRun);
+    List<ObjectSummary> firstObjects = UpdateIds.listFirstObjects(store, retrier, segment);
+    if (!firstObjects.isEmpty()) {
+      return deleteLateUploads(segment, firstObjects, isDryRun)
+          + deleteExpired(pointer, clock, isDryRun, fence);
+    }
+    if (pointer.history().size() == pointer.getVersion()
+        && pointer.history().stream().allMatch(VersionKind.OVERWRITE::matchesRecord)) {
+      timers.remove(segment); // Most segments have no update, and need no memory here.
+      return 0;
+    }
+    return finishSegment(pointer, clock.createDeadline(retention), isDryRun);
   }
 
-  private long deleteExpired(Pointer pointer, RetentionClock clock, boolean isDryRun) {
-    String segment = pointer.segment();
+  /**
+   * Deletes the ids that a stalled attempt uploaded after those of its version had been deleted.
+   * They sort before the kept ids of all versions with as many digits.
+   */
+  private long deleteLateUploads(String segment, List<ObjectSummary> listed, boolean isDryRun) {
+    long undeletedVersion = UpdateMarker.FIRST_UNDELETED.readVersion(metadata, segment);
+    List<ObjectSummary> objects =
+        listed.stream()
+            .filter(object ->
+                UpdateIds.parseVersion(object.key()).orElse(undeletedVersion) < undeletedVersion)
+            .toList();
+    if (!isDryRun) {
+      deleteObjects(objects);
+    }
+    return sumLengths(objects);
+  }
+
+  /**
+   * Deletes the expired ids of attempts at the next version. One that is still running finds the
+   * fence, and uploads its ids again under another key.
+   */
+  private long deleteUncommitted(
+      Pointer pointer, RetentionClock clock, boolean isDryRun, BooleanSupplier fence) {
     Duration retention = pointer.policy().updateRetention();
+    List<ObjectSummary> objects = new ArrayList<>();
+    LongStream.of(pointer.getVersion() + 1, pointer.getNextVersion())
+        .distinct()
+        .mapToObj(number -> UpdateIds.getPrefix(pointer.segment(), number))
+        .forEach(prefix -> store.forEachObject(prefix, retrier, objects::add));
+    Deadline next = clock.createDeadline(retention);
+    List<ObjectSummary> expired = new ArrayList<>();
+    objects.sort(Comparator.comparing(ObjectSummary::lastModified));
+    for (ObjectSummary object : objects) {
+      var deadline = new Deadline(object.lastModified(), object.lastModified(), retention);
+      if (!clock.hasPassed(deadline)) {
+        next = deadline;
+        break;
+      }
+      expired.add(object);
+    }
+    if (!expired.isEmpty() && !isDryRun) {
+      if (!fence.getAsBoolean()) {
+        return 0;
+      }
+      deleteObjects(expired);
+    }
+    return sumLengths(expired) + finishSegment(pointer, next, isDryRun);
+  }
+
+  private long deleteExpired(
+      Pointer pointer, RetentionClock clock, boolean isDryRun, BooleanSupplier fence) {
+    String segment = pointer.segment();
     long deadlineNanos = environment.time().nanoTime() + SEGMENT_TIME_LIMIT.toNanos();
     long keptVersion = UpdateMarker.FIRST_KEPT.readVersion(metadata, segment);
     long nextVersion = UpdateMarker.FIRST_UNDELETED.readVersion(metadata, segment);
@@ -111,11 +172,10 @@ final class UpdateExpirer {
         nextVersion = expired.getLast().number() + 1;
       }
       if (expired.size() < length) {
-        Deadline oldest =
-            expired.size() < versions.size()
-                ? versions.get(expired.size()).deadline()
-                : clock.createDeadline(retention);
-        return freedBytes + finishSegment(pointer, oldest, isDryRun);
+        return freedBytes
+            + (expired.size() < versions.size()
+                ? finishSegment(pointer, versions.get(expired.size()).deadline(), isDryRun)
+                : deleteUncommitted(pointer, clock, isDryRun, fence));
       }
     }
     return freedBytes;
@@ -191,8 +251,7 @@ final class UpdateExpirer {
     if (!isDryRun) {
       deleteObjects(blocks);
       Duration retention = pointer.policy().updateRetention();
-      Deadline deadline =
-          oldest.withDuration(retention.plus(retention.dividedBy(BATCHES_PER_RETENTION)));
+      Deadline deadline = oldest.addDelay(retention.dividedBy(BATCHES_PER_RETENTION));
       timers.put(pointer.segment(), new Timer(retention, deadline));
     }
     return sumLengths(blocks);

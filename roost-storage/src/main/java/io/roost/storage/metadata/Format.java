@@ -11,6 +11,7 @@ enum Format {
   HISTORY("RHIS"),
   SETTINGS("RSET"),
   MARK("RMRK"),
+  EXPIRY_MARK("REXP"),
   CLOCK_LOG("RCLK"),
   HEAD("RHED"),
   TAIL("RTAL"),

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,8 +25,10 @@ public record IdIndexBlock(
   public static final int MAX_VERSION_COUNT = 256;
 
   private static final int ENTRIES_PER_PAGE = 2048;
+
+  /** Release 0.6.0 wrote the digits of its locale, which {@link Long#parseLong} accepts. */
   private static final Pattern KEY_PATTERN =
-      Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-([1-9]\\d{0,5})-(\\p{XDigit}{1,16})");
+      Pattern.compile(".*/(\\p{Nd}{1,18})-(\\p{Nd}{1,18})-(\\p{Nd}{1,6})-(\\p{XDigit}{1,16})");
 
   static String getPrefix(String segment) {
     return VersionRecord.PREFIX + segment + "/ids/";
@@ -40,7 +43,8 @@ public record IdIndexBlock(
                 Long.parseLong(match.group(1)),
                 Long.parseLong(match.group(2)),
                 Integer.parseInt(match.group(3)),
-                Long.parseUnsignedLong(match.group(4), 16)));
+                Long.parseUnsignedLong(match.group(4), 16)))
+        .filter(block -> block.pageCount > 0);
   }
 
   /** A block to store. */
@@ -67,7 +71,8 @@ public record IdIndexBlock(
     Arrays.sort(entries);
     String key =
         getPrefix(last.segment())
-            + "%d-%d-%d-%x".formatted(firstVersion, last.version(), pageCount, seed);
+            + String.format(
+                Locale.ROOT, "%d-%d-%d-%x", firstVersion, last.version(), pageCount, seed);
     List<byte[]> pages = new ArrayList<>();
     for (int start = 0, end = 0; pages.size() < pageCount; start = end) {
       while (end < entries.length && entries[end] >>> 40 == pages.size()) {

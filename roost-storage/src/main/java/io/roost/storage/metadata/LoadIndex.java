@@ -241,9 +241,9 @@ public final class LoadIndex {
   }
 
   /**
-   * Requires both clocks to agree, so that a jump of one expires nothing. A block also waits for
-   * the audit of its load keys, unless it precedes the first collection that wrote any: such a
-   * backlog has no bound.
+   * Requires both clocks to agree, so that a jump of one expires nothing. All earlier blocks expire
+   * with this one, so the load keys of all versions up to its end must exist, and have been
+   * audited.
    */
   private boolean isExpired(Range range, LoadIndexBlock block) {
     long expiryMillis = block.getLatestMillis() + RETENTION.toMillis();
@@ -252,8 +252,8 @@ public final class LoadIndex {
         && LoadKeyAudit.readAudit(metadata, segment)
             .map(LoadKeyAudit::confirmed)
             .or(() -> LoadKeyRange.readRange(metadata, segment))
-            .filter(keyed -> keyed.endVersion() < range.getEndVersion())
-            .isEmpty();
+            .filter(keyed -> keyed.coversRange(new LoadKeyRange(0, range.getEndVersion())))
+            .isPresent();
   }
 
   private Map<Range, LoadIndexBlock> loadBlocks(

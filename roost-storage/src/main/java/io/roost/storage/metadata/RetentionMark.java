@@ -21,7 +21,20 @@ public record RetentionMark(String segment, long version) {
    * @param clockId identifies the clock of {@code monotonicNanos}; empty in a mark of release
    *     b050df6 or earlier
    */
-  public record StartTime(Instant wallTime, String clockId, long monotonicNanos) {}
+  public record StartTime(Instant wallTime, String clockId, long monotonicNanos) {
+    void writeFields(RecordEncoder encoder) {
+      encoder.writeLong(wallTime.toEpochMilli());
+      encoder.writeString(clockId);
+      encoder.writeLong(monotonicNanos);
+    }
+
+    static StartTime readFields(RecordDecoder decoder) {
+      Instant wallTime = Instant.ofEpochMilli(decoder.readLong());
+      return decoder.hasRemaining()
+          ? new StartTime(wallTime, decoder.readString(), decoder.readLong())
+          : new StartTime(wallTime, "", 0);
+    }
+  }
 
   public static String getSegmentPrefix(String segment) {
     return PREFIX + segment + "/";
@@ -43,9 +56,7 @@ public record RetentionMark(String segment, long version) {
   public static byte[] encodeTime(String key, StartTime start) {
     RecordEncoder encoder = new RecordEncoder(Format.MARK);
     encoder.writeString(key);
-    encoder.writeLong(start.wallTime().toEpochMilli());
-    encoder.writeString(start.clockId());
-    encoder.writeLong(start.monotonicNanos());
+    start.writeFields(encoder);
     return encoder.finish();
   }
 
@@ -57,10 +68,7 @@ public record RetentionMark(String segment, long version) {
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
-          Instant wallTime = Instant.ofEpochMilli(decoder.readLong());
-          return decoder.hasRemaining()
-              ? new StartTime(wallTime, decoder.readString(), decoder.readLong())
-              : new StartTime(wallTime, "", 0);
+          return StartTime.readFields(decoder);
         });
   }
 }

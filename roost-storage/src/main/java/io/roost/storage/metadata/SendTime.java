@@ -23,7 +23,7 @@ public record SendTime(String clockId, long nanos, long ageNanos) {
   private static final Pattern FORMAT =
       Pattern.compile("(\\w*) (\\p{XDigit}{1,16}) (\\p{XDigit}{1,15})");
 
-  /** Returns empty for a version of a repair, or of release b050df6 or an earlier one. */
+  /** Returns empty for a version of release b050df6 or earlier, or a repair of 0.6.0 or earlier. */
   public static Optional<SendTime> parseNote(VersionRecord record) {
     return Optional.of(FORMAT.matcher(record.notes().getOrDefault(NOTE, "")))
         .filter(Matcher::matches)
@@ -34,7 +34,7 @@ public record SendTime(String clockId, long nanos, long ageNanos) {
                 HexFormat.fromHexDigitsToLong(note.group(3))));
   }
 
-  /** Returns empty for a version of a repair, or of release 11b557a or an earlier one. */
+  /** Returns empty for a version of release 11b557a or earlier, or a repair of 0.6.0 or earlier. */
   public static Optional<Long> parseStoreMillis(VersionRecord record) {
     return Optional.ofNullable(record.notes().get(STORE_TIME_NOTE))
         .filter(STORE_TIME_FORMAT.asMatchPredicate())

@@ -7,6 +7,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,8 @@ public record UpdateIds(
 
   /** Stands in place of the lowest stamp. No event has it. */
   private static final long NO_STAMPS = 1;
+
+  private static final Pattern KEY_PATTERN = Pattern.compile(".*/(\\d{1,18})-\\p{XDigit}{16}");
 
   /** One load of a combined version. */
   public record Load(String source, UpdateIds ids) {}
@@ -80,11 +85,17 @@ public record UpdateIds(
     return VersionRecord.getUpdatePrefix(segment) + version + "-";
   }
 
-  /** Returns whether the store has the ids of any update of {@code segment}. */
-  public static boolean hasObjects(ObjectStore store, String segment) {
-    return !store
-        .listFirstObjects(VersionRecord.getUpdatePrefix(segment), "", StoreRetrier.NONE)
-        .isEmpty();
+  /** Returns the version in a key of {@link #getKey}, or empty for any other key. */
+  public static Optional<Long> parseVersion(String key) {
+    return Optional.of(KEY_PATTERN.matcher(key))
+        .filter(Matcher::matches)
+        .map(match -> Long.parseLong(match.group(1)));
+  }
+
+  /** Returns the first page of the ids of {@code segment}, which is empty only if it has none. */
+  public static List<ObjectSummary> listFirstObjects(
+      ObjectStore store, StoreRetrier retrier, String segment) {
+    return store.listFirstObjects(VersionRecord.getUpdatePrefix(segment), "", retrier);
   }
 
   public byte[] encodeIds(String key) {

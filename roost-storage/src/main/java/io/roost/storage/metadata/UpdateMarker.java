@@ -5,7 +5,6 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -19,11 +18,7 @@ public enum UpdateMarker {
   /** The ids of earlier updates have expired. Backups copy it. */
   FIRST_KEPT("retention/first-kept-version"),
   /** No earlier version has ids left. Backups omit it, since they may hold such ids. */
-  FIRST_UNDELETED("ids/first-undeleted-version"),
-  /** A collector has seen all earlier versions of a segment that expires. Backups omit it. */
-  FIRST_UNSEEN("ids/first-unseen-version");
-
-  private record StoredMarker(long version, Instant storeTime) {}
+  FIRST_UNDELETED("ids/first-undeleted-version");
 
   private final String keySuffix;
 
@@ -36,22 +31,11 @@ public enum UpdateMarker {
   }
 
   public long readVersion(MetadataReader metadata, String segment) {
-    return readMarker(metadata, segment).map(StoredMarker::version).orElse(1L);
-  }
-
-  /** Returns the store's time at the marker's last write, if it has passed {@code version}. */
-  public Optional<Instant> readTimeAfter(MetadataReader metadata, String segment, long version) {
-    return readMarker(metadata, segment)
-        .filter(marker -> marker.version() > version)
-        .map(StoredMarker::storeTime);
-  }
-
-  private Optional<StoredMarker> readMarker(MetadataReader metadata, String segment) {
     String key = getKey(segment);
-    return MetadataReader.ignoreCorruption(() ->
-            metadata.readObject(
-                key, object -> new StoredMarker(decodeVersion(key, object), object.lastModified())))
-        .flatMap(Function.identity());
+    return MetadataReader.ignoreCorruption(
+            () -> metadata.readObject(key, object -> decodeVersion(key, object)))
+        .flatMap(Function.identity())
+        .orElse(1L);
   }
 
   public void raiseVersion(

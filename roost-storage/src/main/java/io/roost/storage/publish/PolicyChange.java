@@ -4,6 +4,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.ExpiryMark;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.metadata.SegmentPolicy;
@@ -63,6 +64,10 @@ final class PolicyChange {
     }
     Pointer next = pointer.withPolicy(change.apply(pointer.policy()));
     publisher.store.checkConditions();
+    if (next.policy().expiresSegment() && !pointer.policy().expiresSegment()) {
+      // A collector that reads the new policy must not find the mark of an earlier expiry.
+      publisher.store.delete(ExpiryMark.getKey(publisher.segment));
+    }
     RevisedPolicy previous = sentPolicy;
     sentPolicy = next.settings().revisedPolicy();
     try {

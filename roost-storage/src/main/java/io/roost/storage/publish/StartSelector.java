@@ -119,8 +119,8 @@ final class StartSelector {
   }
 
   /**
-   * Returns false if {@code record} has a send time on the store's clock that may follow {@code
-   * nanos}.
+   * Returns false if the loads of {@code record} may follow {@code nanos} on the store's clock.
+   * Without a send time on that clock, the time of its commit decides.
    */
   private boolean precedesOnStoreClock(VersionRecord record, long nanos) {
     // A measurement's error can exceed a very short load, which then counts as sent earlier.
@@ -130,7 +130,7 @@ final class StartSelector {
             MIN_USEFUL_AGE_NANOS - SendTime.parseNote(record).map(SendTime::ageNanos).orElse(0L));
     return SendTime.parseStoreMillis(record)
         .map(millis -> publisher.timeline.storeClock.hadReached(millis, nanos + toleranceNanos))
-        .orElse(true);
+        .orElseGet(() -> readCommitNanos(record.version()) <= nanos || isNewCopy(record));
   }
 
   /** Returns false if wall clocks call {@code record} older than the store's clock allows. */
@@ -138,8 +138,14 @@ final class StartSelector {
     Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
     return minAge.isNegative()
         || readStoredAges(record.version()).anyMatch(age -> age.compareTo(minAge) >= 0)
-        || readStoredAge(ConditionCheckingStore.PROBE_KEY).toMillis()
-            < Math.min(minAge.toMillis(), NEW_COPY_AGE.toMillis());
+        || isNewCopy(record);
+  }
+
+  /** A copy's times are those of the copying, so they cannot confirm the age of {@code record}. */
+  private boolean isNewCopy(VersionRecord record) {
+    Duration minAge = publisher.timeline.estimateAge(record).minus(STORE_TIME_ERROR);
+    return readStoredAge(ConditionCheckingStore.PROBE_KEY).toMillis()
+        < Math.min(minAge.toMillis(), NEW_COPY_AGE.toMillis());
   }
 
   /** Lazily reads lower bounds of the age of {@code version} on the store's clock. */

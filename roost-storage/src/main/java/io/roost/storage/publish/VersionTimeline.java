@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * SendTime} says how long before the commit its loads were sent. A send time from the same clock
  * needs no observation. See journal/decisions/load-start.md.
  */
-final class VersionTimeline {
+public final class VersionTimeline {
   /** A load that takes longer, such as a slow upload, counts as sent this long before its swap. */
   private static final long MAX_SEND_AGE_NANOS = SegmentPublisher.HEDGE_DELAY.toNanos();
 
@@ -61,6 +61,18 @@ final class VersionTimeline {
     this.time = environment.time();
     this.storeClock = new StoreClock(store, environment);
     this.follower = new CatalogFollower(new MetadataReader(store));
+  }
+
+  /**
+   * Returns the {@link SendTime} notes for a version that has no load of its own, and whose
+   * predecessors have all been read. It measures the store's clock, which takes up to 1.5 s.
+   */
+  public static Map<String, String> createCurrentNotes(
+      ObjectStore store, StorageEnvironment environment) {
+    var timeline = new VersionTimeline(store, environment);
+    long sentNanos = timeline.time.nanoTime();
+    timeline.awaitProvableOrder(sentNanos);
+    return timeline.formatNotes(sentNanos);
   }
 
   /** Returns whether this process observes versions before its loads arrive. */

@@ -11,6 +11,8 @@ import io.roost.storage.UpdateFixture;
 import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.ClockLog;
+import io.roost.storage.metadata.ExpiryMark;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.RevisedPolicy;
@@ -20,15 +22,19 @@ import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.TimedReplacement;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,7 +236,7 @@ class LifetimeTest extends UpdateFixture {
                     ? stallFirstPut(Pointer.PREFIX, change)
                     : interceptOnce(
                         Operation.GET,
-                        "history/list/ids/first-unseen-version",
+                        ExpiryMark.getKey("list"),
                         request -> {
                           change.run();
                           return request.get();
@@ -285,6 +291,135 @@ class LifetimeTest extends UpdateFixture {
 
     assertThatThrownBy(() -> assertThat(listKeys(UPDATE_PREFIX)).hasSize(1))
         .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeUnderAnEarlierExpiryDoesNotCount(boolean isSuspendedByShare) {
+    setPolicy(null, null, WEEK);
+    collectAfter(Duration.ZERO);
+    setPolicy(isSuspendedByShare ? 0.5 : 1, null, isSuspendedByShare ? WEEK : Duration.ZERO);
+    collectAfter(Duration.ofDays(100));
+
+    setPolicy(1.0, null, WEEK);
+    collectAfter(Duration.ZERO);
+    collectAfter(Duration.ofDays(6));
+    assertThat(readPointer().getData()).isNotNull();
+
+    setPolicy(1.0, null, WEEK); // Setting it again does not restart it.
+    collectAfter(Duration.ofDays(2));
+    assertThat(readPointer().getData()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -100})
+  void aStoreClockThatIsBehindForTheExpiryMarkShortensNothing(int collectorDays) {
+    collectAfter(Duration.ofDays(200));
+    setPolicy(null, null, WEEK);
+    ObjectStore jumping =
+        interceptAll(
+            Operation.PUT,
+            "history/list/ids/",
+            request -> {
+              storeClockOffset = Duration.ofDays(-100);
+              Object etag = request.get();
+              storeClockOffset = Duration.ZERO;
+              return etag;
+            });
+    new GarbageCollector(jumping, CollectorOptions.DEFAULT, shiftWallClock(collectorDays))
+        .collectGarbage();
+
+    runCollections(3);
+    assertThat(readPointer().getData()).isNotNull();
+    collectAfter(WEEK);
+    assertThat(readPointer().getData()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theIdsOfAnUpdateThatNeverCommitsExpire(boolean isCancelled) {
+    Runnable competitor =
+        isCancelled
+            ? () -> publisher.cancelLoad("list", "x")
+            : () -> publisher.deleteSegment("list", OPTIONS);
+    var stalled = new Publisher(stallFirstPut(Pointer.PREFIX, competitor), environment);
+    assertFails(
+        isCancelled ? ErrorCode.CONFLICT : ErrorCode.SEGMENT_NOT_FOUND,
+        () -> stalled.addIds("list", IdSet.of(7), OPTIONS.withLoadId("x")));
+
+    collectAfter(Duration.ofDays(1));
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+    collectAfter(PAST_RETENTION);
+    runCollections(1);
+
+    assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void aStalledUpdateWhoseIdsHaveExpiredUploadsThemAgain() {
+    setPolicy(null, Duration.ofSeconds(5), null);
+    Runnable expireIds =
+        () -> {
+          collectAfter(Duration.ofSeconds(10));
+          assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+        };
+
+    new Publisher(stallFirstPut(Pointer.PREFIX, expireIds), environment)
+        .addIds("list", IdSet.of(7), OPTIONS);
+
+    assertThat(describeHistory(store, 7)).containsExactly("2 ADD", "1 REPLACE");
+  }
+
+  @Test
+  void idsThatArriveAfterTheirVersionsHaveExpiredAreDeleted() {
+    Runnable expireVersion =
+        () -> {
+          addId(1);
+          collectAfter(PAST_RETENTION);
+        };
+    new Publisher(stallFirstPut(UPDATE_PREFIX, expireVersion), environment)
+        .addIds("list", IdSet.of(7), OPTIONS);
+
+    collectAfter(PAST_RETENTION);
+
+    assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+  }
+
+  @Test
+  void idsThatARestoreHasDatedAnewExpireAtTheirOriginalTime() {
+    addId(1);
+    time.sleep(Duration.ofDays(80));
+    String key = listKeys(UPDATE_PREFIX).getFirst();
+    store.put(key, store.get(key).orElseThrow().content(), WriteCondition.NONE);
+    store.delete(ClockLog.KEY);
+
+    collectAfter(Duration.ZERO);
+    collectAfter(Duration.ofDays(9));
+    assertThat(listKeys(UPDATE_PREFIX)).hasSize(1);
+    collectAfter(Duration.ofDays(2));
+    assertThat(listKeys(UPDATE_PREFIX)).isEmpty();
+  }
+
+  @Test
+  @ResourceLock(Resources.LOCALE)
+  void theIdIndexIsErasedInALocaleWithOtherDigits() {
+    Locale original = Locale.getDefault(Locale.Category.FORMAT);
+    Locale.setDefault(Locale.Category.FORMAT, Locale.of("fa", "IR"));
+    try {
+      IntStream.range(0, 270).forEach(this::addId);
+      collectAfter(Duration.ZERO);
+      assertThat(listKeys("history/list/ids/")).singleElement().asString().contains("/1-255-1-");
+      // Release 0.6.0 wrote this key.
+      store.put(
+          "history/list/ids/%d-%d-%d-ab".formatted(1, 255, 1), new byte[8], WriteCondition.NONE);
+
+      collectAfter(PAST_RETENTION);
+
+      assertThat(listKeys("history/list/ids/"))
+          .containsExactly("history/list/ids/first-undeleted-version");
+    } finally {
+      Locale.setDefault(Locale.Category.FORMAT, original);
+    }
   }
 
   /** No collection runs while the clocks are shifted. */

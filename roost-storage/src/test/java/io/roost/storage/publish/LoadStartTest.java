@@ -9,17 +9,25 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.ConditionCheckingStore;
+import io.roost.storage.ObjectKey;
+import io.roost.storage.ObjectUploader;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
+import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
 import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,6 +292,74 @@ class LoadStartTest extends StorageFixture {
   void commandUndoesNoLaterLoadOfAMachineWhoseClockIsBehind(long skewMillis) {
     assertFails(ErrorCode.CONFLICT, () -> removeBeforeAddition(Duration.ofMillis(skewMillis)));
     assertContent("a", 1, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandUndoesNoLaterAdditionBelowARepairWhoseClockIsBehind(boolean isRepairOfRelease060) {
+    ObjectStore slow =
+        interceptOnce(
+            Operation.GET,
+            "pointers/",
+            request -> {
+              time.sleep(Duration.ofMillis(200));
+              publisher.addIds("a", IdSet.of(7), DEFAULT);
+              if (isRepairOfRelease060) {
+                publishWithoutSendTime();
+              } else {
+                repairPointer();
+              }
+              return request.get();
+            });
+    publisher.addIds("a", IdSet.of(1), DEFAULT); // Measures the store's clock.
+    time.sleep(Duration.ofMillis(1500 - time.currentTimeMillis() % 1000));
+
+    assertFails(
+        ErrorCode.CONFLICT,
+        () -> runLoad(Kind.REMOVE, createProcess(slow, Duration.ofMillis(1500), ""), DEFAULT));
+    assertContent("a", 1, 7);
+  }
+
+  @Test
+  void commandOnAnotherMachineReplacesTheVersionOfARepairAtOnce() {
+    repairPointer();
+    time.sleep(Duration.ofMillis(10));
+
+    assertThat(runLoad(Kind.REMOVE, createProcess(store, 0, ""), DEFAULT)).isEqualTo(4);
+  }
+
+  /** An abandoned upload makes the repair publish a version. */
+  private void repairPointer() {
+    var failing =
+        new Publisher(
+            interceptAll(
+                Operation.PUT,
+                "pointers/",
+                _ -> {
+                  throw new StoreException(StoreException.Kind.REJECTED, "injected");
+                }),
+            environment);
+    assertThatThrownBy(() -> failing.addIds("a", IdSet.of(9), DEFAULT))
+        .hasMessageContaining("injected");
+    store.delete(Pointer.getKey("a"));
+    new PointerRepairer(store, environment).repairPointer("a", null);
+    assertThat(metadata.readPointer("a").pointer().history().getLast().isRepair()).isTrue();
+  }
+
+  private void publishWithoutSendTime() {
+    Pointer pointer = metadata.readPointer("a").pointer();
+    var key = new ObjectKey("a", pointer.getNextVersion(), pointer.epoch(), 1);
+    var record =
+        new VersionRecord(
+            "a",
+            key.version(),
+            ObjectUploader.uploadObject(store, environment.createRetrier(), key, IdSet.of(1, 7)),
+            "repair-0000000000000001",
+            Instant.ofEpochMilli(time.currentTimeMillis()),
+            VersionRecord.REPAIR_SOURCE,
+            Map.of());
+    store.put(Pointer.getKey("a"), pointer.withVersion(record).encode(), WriteCondition.NONE);
+    store.put(record.getKey(), record.encode(), WriteCondition.NONE);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.ObjectUploader;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.LoadKeyRange;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.Ticket;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
@@ -245,6 +246,8 @@ class UpdateBatchTest extends StorageFixture {
     storeClockOffset = Duration.ofHours(-2);
     assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
     storeClockOffset = Duration.ZERO;
+    // No collection has written a load key, so the block is the only record of the load id.
+    assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
     runCollections(1);
     assertThat(addAll(new Publisher(store, environment), 3)).containsExactly(2L);
   }
@@ -270,6 +273,29 @@ class UpdateBatchTest extends StorageFixture {
         ErrorCode.INVALID_ARGUMENT,
         () -> later.addIds("a", IdSet.of(5), LoadOptions.DEFAULT.withLoadId("add-1")));
     assertContent("a", 0);
+  }
+
+  @Test
+  void aLateFirstCollectionExpiresNoBlockBeforeItsLoadKeysExist() {
+    addAll(publisher, 1, 2);
+    IntStream.range(0, 4110)
+        .forEach(_ ->
+            publisher.publishSegment(
+                "a", IdSet.of(0), LoadOptions.DEFAULT.withAllowRemovals(true)));
+    time.sleep(Duration.ofDays(2));
+    // The collection reaches its time limit after the newest 256 versions.
+    ObjectStore slow =
+        interceptAll(
+            Operation.PUT,
+            LoadKeyRange.getKey("a"),
+            request -> {
+              time.sleep(Duration.ofMinutes(3));
+              return request.get();
+            });
+    createCollector(slow).collectGarbage();
+    assertThat(listKeys("history/a/additions/")).isEmpty();
+
+    assertThat(addAll(new Publisher(store, environment), 1)).containsExactly(2L);
   }
 
   @Test
