@@ -579,6 +579,10 @@ paths:
           in: query
           description: With add, wall clocks replace a missing proof, and nothing is recorded.
           schema: {enum: [replace, add, remove], default: replace}
+        - name: last_seen
+          in: query
+          description: The segment's name with minimums, and no other parameter. Returns the current version if its history has them all.
+          schema: {type: string}
       responses:
         "200":
           description: The version, which may be a tombstone, or 0 for a segment that has none.
@@ -596,6 +600,8 @@ paths:
                     format: int64
                     minimum: 0
                     description: The version's loads were sent at least this long before the response. A request without parameters gets the current version and no age.
+                  versions: {$ref: "#/components/schemas/Versions"}
+                  version_tags: {$ref: "#/components/schemas/VersionTags"}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/history:
     get:
@@ -926,6 +932,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         version_tag: {$ref: "#/components/schemas/VersionTag"}
         cardinality: {$ref: "#/components/schemas/LoadCount"}
+        versions: {$ref: "#/components/schemas/Versions", description: The versions that a freeze has read.}
     Preview:
       type: object
       additionalProperties: false

@@ -34,7 +34,12 @@ def test_an_enum_names_its_value(client: roost.Client) -> None:
 
 
 def test_an_enum_prefix_is_its_value(servers: MockServers) -> None:
-    page = {"segments": [], "versions": {}, "version_tags": {}, "next_cursor": None}
+    page: dict[str, object] = {
+        "segments": [],
+        "versions": {},
+        "version_tags": {},
+        "next_cursor": None,
+    }
 
     servers.create_client(httpx.Response(200, json=page)).list_memberships(1, Name.PREFIX)
 

@@ -43,6 +43,23 @@ def test_a_count_leaves_a_paused_reader(
             assert client.count("a").value == 3
 
 
+@pytest.mark.parametrize("client_type", [roost.Client, BlockingAdapter])
+def test_a_count_on_the_only_reader_fails_and_closes_its_connection_if_that_is_paused(
+    monkeypatch: pytest.MonkeyPatch, client_type: Any
+) -> None:
+    monkeypatch.setattr("roost._exchange._PROBE_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr("roost._exchange._PROBE_TIMEOUT_SECONDS", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        with closing(client_type(url, timeout=60, retry_timeout=0)) as client:
+            with pytest.raises(roost.RoostError, match=r"^unreachable.*3 health checks"):
+                client.count("a")
+            with listener.accept()[0] as connection:
+                connection.settimeout(30)
+                while connection.recv(4096):  # Only a close ends the loop.
+                    pass
+
+
 @pytest.mark.parametrize(
     ("url_count", "outcomes", "expected_probes", "expected_result"),
     [
@@ -51,10 +68,11 @@ def test_a_count_leaves_a_paused_reader(
         (2, [READY, READY], ["0/healthz", "0/healthz"], "continues"),
         (2, [httpx.ConnectError(""), READY], ["0/healthz", "0/healthz"], "continues"),
         (2, [TIMEOUT, httpx.Response(503)], ["0/healthz", "1/readyz"], "continues"),
-        (1, [TIMEOUT], ["0/healthz"], "ends"),
+        (1, [TIMEOUT, TIMEOUT, READY, TIMEOUT, TIMEOUT], ["0/healthz"] * 5, "continues"),
+        (1, [TIMEOUT] * 3, ["0/healthz"] * 3, "abandons"),
     ],
 )
-def test_a_request_is_abandoned_only_for_another_server_that_is_ready(
+def test_a_request_is_abandoned_for_a_ready_server_or_after_three_failed_probes(
     url_count: int,
     outcomes: list[httpx.Response | Exception],
     expected_probes: list[str],

@@ -1,10 +1,11 @@
 """The asyncio client."""
 
 import asyncio
+import weakref
 from array import array
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
-from contextlib import closing
 from dataclasses import dataclass
+from inspect import GEN_CLOSED, getgeneratorstate
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, SupportsIndex, TypeVar, cast
 
 import httpx
@@ -14,6 +15,7 @@ from ._async_pool import AsyncPool
 from ._base import BaseClient
 from ._call import Call, Service
 from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert_to_list
+from ._events import EventBatch
 from ._exchange import Attempt, Operation
 from ._ids import check_id, pack_ids
 from ._load import Load
@@ -22,7 +24,7 @@ from ._native.asynchronous import AsyncDriver
 from ._native.frames import Refusal
 from ._native.settings import NativeSettings
 from ._policy import PolicyChange
-from .results import Page, Policy, Result, SegmentVersion
+from .results import EventResult, Page, Policy, Result, SegmentVersion
 
 if TYPE_CHECKING:
     import numpy
@@ -54,6 +56,19 @@ def _bind_load(
     return execute_load
 
 
+def _bind_events(
+    create: Callable[P, EventBatch],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, EventResult]]:
+    async def execute_batch(
+        self: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs
+    ) -> EventResult:
+        operation = create(*args, **kwargs).run_batch(self._begin_exchange, self._prover)
+        return await self._run_operation("writer", operation)
+
+    execute_batch.__doc__ = create.__doc__
+    return execute_batch
+
+
 def _bind_policy_change(
     create: Callable[P, PolicyChange],
 ) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, Policy]]:
@@ -73,9 +88,8 @@ def _bind_pager(
     ) -> AsyncIterator[Page]:
         """Yield the members in ascending pages, which all read the same versions."""
         pager = create(*args, **kwargs)
-        versions = self.last_seen.get_minimums(pager.expression)
         while not pager.is_finished:
-            yield await self._execute_call(pager.create_call(versions))
+            yield await self._execute_call(pager.create_call())
 
     return iterate_pages
 
@@ -84,6 +98,11 @@ def _bind_pager(
 class _Connections:
     pools: dict[Service, AsyncPool]
     driver: AsyncDriver | None = None
+
+
+def _close_driver_soon(reference: "weakref.ref[AsyncDriver]") -> None:
+    if driver := reference():
+        driver.close_soon()
 
 
 class AsyncClient(BaseClient[_Connections]):
@@ -99,7 +118,7 @@ class AsyncClient(BaseClient[_Connections]):
     publish_file = _bind_load(_segments.publish_file)
     add_ids = _bind_load(_segments.add_ids)
     remove_ids = _bind_load(_segments.remove_ids)
-    publish_events = _bind_call(_segments.publish_events)
+    publish_events = _bind_events(_segments.publish_events)
     freeze_query = _bind_load(_segments.freeze_query)
     roll_back_segment = _bind_load(_segments.roll_back_segment)
     delete_segment = _bind_load(_segments.delete_segment)
@@ -163,6 +182,8 @@ class AsyncClient(BaseClient[_Connections]):
             if connections.driver:
                 connections.driver.close()
             connections.driver = AsyncDriver(self._native_settings, loop)
+            # The loop refers to the driver through its sockets, so no collection would close them.
+            weakref.finalize(self, _close_driver_soon, weakref.ref(connections.driver))
         return connections.driver
 
     async def _run_batch(self, check: Check) -> Result[bytes]:
@@ -190,19 +211,24 @@ class AsyncClient(BaseClient[_Connections]):
     async def _run_operation(self, service: Service, operation: Operation[T]) -> T:
         pool = self._connections.get_value().pools[service]
         async with pool.semaphore:
-            with closing(operation):
-                try:
-                    step = next(operation)
-                    while True:
-                        outcome = None
-                        try:
-                            if isinstance(step, Attempt):
-                                outcome = await pool.send_attempt(step)
-                            else:
-                                await asyncio.sleep(step)
-                        except asyncio.CancelledError as cancellation:
-                            step = operation.throw(cancellation)
-                        else:
-                            step = operation.send(outcome)
-                except StopIteration as stop:
-                    return cast(T, stop.value)
+            return await _run_steps(pool, operation)
+
+
+async def _run_steps(
+    pool: AsyncPool, operation: Operation[T], thrown: BaseException | None = None
+) -> T:
+    try:
+        step = next(operation) if thrown is None else operation.throw(thrown)
+        while True:
+            outcome = None
+            if isinstance(step, Attempt):
+                outcome = await pool.send_attempt(step)
+            else:
+                await asyncio.sleep(step)
+            step = operation.send(outcome)
+    except StopIteration as stop:
+        return cast(T, stop.value)
+    except BaseException as failure:
+        if getgeneratorstate(operation) == GEN_CLOSED:
+            raise
+        return await _run_steps(pool, operation, failure)

@@ -7,7 +7,7 @@ from typing import cast
 import httpx
 
 from ._exchange import Attempt, Watchdog
-from ._pool import HttpPool
+from ._pool import ClientClosedError, HttpPool
 
 # An addition holds its connection until it is published. Many systems allow 1,024 descriptors.
 MAX_CONCURRENT_CALLS = 400
@@ -74,7 +74,10 @@ class AsyncPool:
     async def _send_request(self, attempt: Attempt) -> httpx.Response | Exception:
         body = attempt.content
         content = None if body is None else body.read_blocks_async()
-        http = self._clients.acquire_client(attempt.selector.address_index)
+        try:
+            http = self._clients.acquire_client(attempt.selector.address_index, attempt.is_cleanup)
+        except ClientClosedError as failure:
+            return failure
         outcome: httpx.Response | Exception | None = None
         try:
             outcome = await http.request(

@@ -15,6 +15,7 @@ from ._exchange import Exchange, Servers, StoreBinding
 from ._load import Loader
 from ._native.settings import IS_SUPPORTED, NativeSettings
 from ._process_local import ProcessLocal
+from ._proofs import VersionProver
 from ._retries import Retries
 from ._versions import LastSeenVersions
 
@@ -63,7 +64,8 @@ class BaseClient(ABC, Generic[Connections]):
         self._timeout = httpx.Timeout(timeout, connect=_CONNECT_TIMEOUT_SECONDS)
         self._retry_timeout = retry_timeout
         self._store = StoreBinding()
-        self._loader = Loader(self._begin_exchange, self.last_seen)
+        self._prover = VersionProver(self._begin_exchange, self.last_seen)
+        self._loader = Loader(self._begin_exchange, self.last_seen, self._prover)
         ssl_context = ssl_context or httpx.create_ssl_context()
         self._native_settings = NativeSettings(
             native and IS_SUPPORTED,
@@ -83,7 +85,7 @@ class BaseClient(ABC, Generic[Connections]):
         timeout = self._check_timeout if call.uses_check_timeout else self._timeout
         servers = self._servers[call.service]
         retries = retries or Retries(self._retry_timeout if call.is_retried else 0)
-        return Exchange(call, servers, self._store, self.last_seen, timeout, retries)
+        return Exchange(call, servers, self._store, self.last_seen, self._prover, timeout, retries)
 
     def _begin_check(self, expression: str, ids: "array[int]") -> Check:
         retries = Retries(self._retry_timeout)

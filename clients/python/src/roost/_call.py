@@ -25,7 +25,9 @@ class Call(Generic[T]):
     expression: str | None = None
     """Sent as `q`, in `json` if that is set and otherwise as a parameter."""
     minimum_versions: SavedVersions | None = None
-    """Replaces the client's last-seen versions in `expression`."""
+    """Replaces the client's last-seen versions in `expression`. A response proves them."""
+    record_minimums: Callable[[SavedVersions], None] | None = None
+    """Receives the minimums that are added to `expression`, before the first attempt."""
     json: dict[str, Any] | None = None
     get_attempt_parameters: Callable[[], dict[str, int]] = dict
     """Called just before each attempt is sent."""
@@ -35,10 +37,15 @@ class Call(Generic[T]):
     is_large_batch: bool = False
     """Whether a reader may need longer than the check timeout to load the data."""
     is_retried: bool = True
+    is_cleanup: bool = False
+    """Whether it ends a write that its caller has given up. A closed client still sends it."""
+
+    def as_single_attempt(self) -> "Call[T]":
+        return replace(self, uses_check_timeout=True, is_retried=False)
 
     def as_cleanup(self) -> "Call[T]":
         """Return the call with one short attempt, because its caller has already given up."""
-        return replace(self, uses_check_timeout=True, is_retried=False)
+        return replace(self.as_single_attempt(), is_cleanup=True)
 
 
 def encode_parameter(value: object) -> str:

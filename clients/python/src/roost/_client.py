@@ -3,7 +3,7 @@
 import time
 from array import array
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing
+from inspect import GEN_CLOSED, getgeneratorstate
 from typing import TYPE_CHECKING, Concatenate, NamedTuple, ParamSpec, SupportsIndex, TypeVar, cast
 
 import httpx
@@ -13,6 +13,7 @@ from ._base import BaseClient
 from ._blocking_pool import BlockingPool
 from ._call import Call
 from ._check import BatchStep, Check, convert_to_array, convert_to_bool, convert_to_list
+from ._events import EventBatch
 from ._exchange import Attempt, Operation
 from ._ids import check_id, pack_ids
 from ._load import Load
@@ -21,7 +22,7 @@ from ._native.blocking import BlockingDriver
 from ._native.frames import Refusal
 from ._native.settings import NativeSettings
 from ._policy import PolicyChange
-from .results import Page, Policy, Result, SegmentVersion
+from .results import EventResult, Page, Policy, Result, SegmentVersion
 
 if TYPE_CHECKING:
     import numpy
@@ -47,6 +48,17 @@ def _bind_load(create: Callable[P, Load]) -> Callable[Concatenate["Client", P], 
     return execute_load
 
 
+def _bind_events(
+    create: Callable[P, EventBatch],
+) -> Callable[Concatenate["Client", P], EventResult]:
+    def execute_batch(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> EventResult:
+        batch = create(*args, **kwargs)
+        return self._run_operation(batch.run_batch(self._begin_exchange, self._prover))
+
+    execute_batch.__doc__ = create.__doc__
+    return execute_batch
+
+
 def _bind_policy_change(
     create: Callable[P, PolicyChange],
 ) -> Callable[Concatenate["Client", P], Policy]:
@@ -63,9 +75,8 @@ def _bind_pager(
     def iterate_pages(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[Page]:
         """Yield the members in ascending pages, which all read the same versions."""
         pager = create(*args, **kwargs)
-        versions = self.last_seen.get_minimums(pager.expression)
         while not pager.is_finished:
-            yield self._execute_call(pager.create_call(versions))
+            yield self._execute_call(pager.create_call())
 
     return iterate_pages
 
@@ -88,7 +99,7 @@ class Client(BaseClient[_Connections]):
     publish_file = _bind_load(_segments.publish_file)
     add_ids = _bind_load(_segments.add_ids)
     remove_ids = _bind_load(_segments.remove_ids)
-    publish_events = _bind_call(_segments.publish_events)
+    publish_events = _bind_events(_segments.publish_events)
     freeze_query = _bind_load(_segments.freeze_query)
     roll_back_segment = _bind_load(_segments.roll_back_segment)
     delete_segment = _bind_load(_segments.delete_segment)
@@ -153,20 +164,19 @@ class Client(BaseClient[_Connections]):
     def _execute_call(self, call: Call[T]) -> T:
         return self._run_operation(self._begin_exchange(call).run_attempts())
 
-    def _run_operation(self, operation: Operation[T]) -> T:
-        with closing(operation):
-            try:
-                step = next(operation)
-                while True:
-                    outcome = None
-                    try:
-                        if isinstance(step, Attempt):
-                            outcome = self._connections.get_value().pool.send_attempt(step)
-                        else:
-                            time.sleep(step)
-                    except KeyboardInterrupt as interrupt:
-                        step = operation.throw(interrupt)
-                    else:
-                        step = operation.send(outcome)
-            except StopIteration as stop:
-                return cast(T, stop.value)
+    def _run_operation(self, operation: Operation[T], thrown: BaseException | None = None) -> T:
+        try:
+            step = next(operation) if thrown is None else operation.throw(thrown)
+            while True:
+                outcome = None
+                if isinstance(step, Attempt):
+                    outcome = self._connections.get_value().pool.send_attempt(step)
+                else:
+                    time.sleep(step)
+                step = operation.send(outcome)
+        except StopIteration as stop:
+            return cast(T, stop.value)
+        except BaseException as failure:
+            if getgeneratorstate(operation) == GEN_CLOSED:
+                raise
+            return self._run_operation(operation, failure)

@@ -13,6 +13,8 @@ import httpx
 from ._addresses import AddressSelector
 from ._call import Call, Service, encode_parameter, parse_value
 from ._keepalive import enable_keepalive
+from ._pool import ClientClosedError
+from ._proofs import VersionProver
 from ._retries import Retries
 from ._upload import FileChangedError, Upload
 from ._versions import LastSeenVersions, SavedVersions, require_versions
@@ -29,6 +31,7 @@ _UNSENT_ERRORS = (
     httpx.PoolTimeout,
     httpx.InvalidURL,
     FileChangedError,
+    ClientClosedError,
 )
 # The codes that prove that an attempt published nothing. A balancer may have sent the attempt to
 # several writers, so a code that describes only the last one, such as `overloaded`, is no proof.
@@ -41,6 +44,8 @@ _PROBE_INTERVAL_SECONDS = 2.0
 _PROBE_TIMEOUT_SECONDS = 5.0
 # Behind a balancer a probe may reach another server than the request, and so abandon a healthy one.
 _MAX_FAILOVER_COUNT = 4
+# The same holds for a request that has no other server to go to, so it needs more evidence.
+_MAX_FAILED_PROBE_COUNT = 3
 _REVISIT_INTERVAL_SECONDS = 2.0
 
 
@@ -52,6 +57,7 @@ class Attempt:
     content: Upload | None
     selector: AddressSelector
     watchdog: "Watchdog | None" = None
+    is_cleanup: bool = False
 
     def handle_trace_event(self, event: str, arguments: dict[str, Any]) -> None:
         enable_keepalive(event, arguments)
@@ -65,7 +71,8 @@ class Attempt:
 Operation = Generator[Attempt | float, httpx.Response | Exception | None, T]
 """Yields attempts, whose response or exception it receives, and delays in seconds.
 
-A cancellation or interrupt is thrown into it. It may yield further attempts before it raises that.
+Any other exception of its driver, such as an interrupt or a cancellation, is thrown into it. So a
+call ends only through its operation, which may yield further attempts before it raises that.
 """
 
 Watchdog = Operation[Exception | None]
@@ -137,19 +144,23 @@ class Servers:
 
     def watch_server(self, index: int) -> Watchdog:
         """Detect a paused server, whose kernel still accepts connections and requests."""
+        failed_probe_count = 0
         while True:
             yield _PROBE_INTERVAL_SECONDS
             probe = self._create_probe(index, "/healthz")
             outcome = yield probe
-            server_count = len(self.urls) * probe.selector.address_count
-            if server_count == 1:
-                return None
             # A draining server refuses connections, but still answers its requests in flight.
-            if isinstance(outcome, httpx.TimeoutException) or _has_no_route(outcome):
-                for next_index in range(index + 1, index + server_count):
-                    outcome = yield self._create_probe(next_index, "/readyz")
-                    if isinstance(outcome, httpx.Response) and outcome.is_success:
-                        return _UnresponsiveError(next_index)
+            if not (isinstance(outcome, httpx.TimeoutException) or _has_no_route(outcome)):
+                failed_probe_count = 0
+                continue
+            server_count = len(self.urls) * probe.selector.address_count
+            for next_index in range(index + 1, index + server_count):
+                outcome = yield self._create_probe(next_index, "/readyz")
+                if isinstance(outcome, httpx.Response) and outcome.is_success:
+                    return _UnresponsiveError(next_index)
+            failed_probe_count += 1
+            if failed_probe_count == _MAX_FAILED_PROBE_COUNT:
+                return httpx.ReadTimeout(f"{failed_probe_count} health checks got no response")
 
     def _create_probe(self, index: int, path: str) -> Attempt:
         selector = replace(self.create_selector(index), always_resolves=True)
@@ -171,6 +182,7 @@ class Exchange(Generic[T]):
         servers: Servers,
         store: StoreBinding,
         last_seen: LastSeenVersions,
+        prover: VersionProver,
         timeout: httpx.Timeout,
         retries: Retries,
     ) -> None:
@@ -181,6 +193,7 @@ class Exchange(Generic[T]):
         self._index = servers.index
         self._store = store
         self._last_seen = last_seen
+        self._prover = prover
         self._timeout = timeout
         self._read_timeout_count = 0
         self._may_extend_timeout = call.is_large_batch
@@ -198,17 +211,12 @@ class Exchange(Generic[T]):
             name: value for name, value in call.parameters.items() if value is not None
         }
         self._json = None if call.json is None else dict(call.json)
-        self._minimums: SavedVersions = {}
-        if call.expression is not None:
-            minimums = call.minimum_versions
-            self._minimums = (
-                last_seen.get_minimums(call.expression) if minimums is None else minimums
-            )
-            target = self._parameters if self._json is None else self._json
-            target["q"] = require_versions(call.expression, self._minimums)
+        self._minimums: SavedVersions = call.minimum_versions or {}
 
     def run_attempts(self, content: Upload | None = None) -> Operation[T]:
         """Return the call's result, or raise the last error with the others' messages."""
+        if self._call.expression is not None:
+            yield from self._add_expression(self._call.expression)
         while True:
             url = self.url
             attempt = self._create_attempt(url, content)
@@ -256,6 +264,15 @@ class Exchange(Generic[T]):
         """Send later calls to the next server if an interrupted attempt awaits its response."""
         if self._is_in_flight:
             self._servers.index = self._index + 1
+
+    def _add_expression(self, expression: str) -> Operation[None]:
+        if self._call.minimum_versions is None:
+            self._minimums = yield from self._prover.resolve_minimums("reader", expression)
+            self._index = self._servers.index  # A proof may have left a failed server.
+        if self._call.record_minimums:
+            self._call.record_minimums(self._minimums)
+        target = self._parameters if self._json is None else self._json
+        target["q"] = require_versions(expression, self._minimums)
 
     def _record_failure(self, failure: Exception) -> None:
         if isinstance(failure, RoostError) and failure.retry_after is not None:
@@ -329,7 +346,8 @@ class Exchange(Generic[T]):
             "headers": headers,
             "timeout": self._timeout,
         }
-        return Attempt(arguments, content, self._servers.create_selector(self._index))
+        selector = self._servers.create_selector(self._index)
+        return Attempt(arguments, content, selector, is_cleanup=self._call.is_cleanup)
 
     def _parse_response(self, response: httpx.Response) -> T:
         is_retryable = response.status_code in _RETRYABLE_STATUSES
@@ -344,7 +362,11 @@ class Exchange(Generic[T]):
                 raise ERROR_TYPES.get(code, RoostError)(code, body["message"], retry_after)
             result = self._call.parse(body)
             if self._call.get_result_versions:
-                self._last_seen.record_response(*self._call.get_result_versions(result), {})
+                versions, tags = self._call.get_result_versions(result)
+                if self._call.method == "GET":
+                    self._last_seen.record_response(versions, tags, {})
+                else:  # A publish counts even if a higher version was acknowledged first.
+                    self._last_seen.record_versions(versions, tags)
         except (KeyError, TypeError, ValueError) as failure:
             message = f"HTTP {response.status_code} with an unexpected body: {failure!r}"
             raise RoostError("invalid_response", message, 0 if is_retryable else None) from failure

@@ -18,13 +18,13 @@ from urllib.parse import quote
 from ._call import Call, parse_value
 from ._exchange import BeginExchange, Exchange, Operation
 from ._ids import IdInput
+from ._proofs import VersionProver
 from ._unsettled import UnsettledLoad, UnsettledLoads
 from ._upload import FileUpload, MemoryUpload, Upload
 from ._versions import LastSeenVersions, map_version, require_versions
 from .errors import (
     ConflictError,
     OutcomeUnknownError,
-    RoostError,
     SegmentNotFoundError,
     convert_settled_failure,
 )
@@ -58,9 +58,12 @@ class _AgedVersion:
 class Loader:
     """Runs the loads of one client. Thread-safe."""
 
-    def __init__(self, begin_exchange: BeginExchange, last_seen: LastSeenVersions) -> None:
+    def __init__(
+        self, begin_exchange: BeginExchange, last_seen: LastSeenVersions, prover: VersionProver
+    ) -> None:
         self._begin_exchange = begin_exchange
         self._last_seen = last_seen
+        self._prover = prover
         self._unsettled = UnsettledLoads()
 
     def begin_load(self, load: Load) -> Operation[SegmentVersion]:
@@ -80,7 +83,10 @@ class Loader:
         if options.base in (None, 0) and options.start_version is None:
             version = yield from self._read_start_version(load, start)
             options = replace(options, start_version=version)
-        if load.json and (minimums := self._last_seen.get_minimums(load.json["q"])):
+        yield from self._prover.reduce_backlog(load.segment)
+        if load.json and (
+            minimums := (yield from self._prover.resolve_minimums("writer", load.json["q"]))
+        ):
             # They are not part of `q`, because a repeat of the load id needs the same text.
             last_seen = require_versions(" OR ".join(minimums), minimums)
             load = replace(load, json={**load.json, "last_seen": last_seen})
@@ -125,7 +131,7 @@ class Loader:
             if is_cancellable:
                 exchange.skip_server()
                 call = create_cancel_call(load.segment, load_id).as_cleanup()
-                with suppress(RoostError):
+                with suppress(Exception):
                     winner = yield from self._begin_exchange(call).run_attempts()
                     is_settled = True
                     self._unsettled.settle_load(load.segment, load_id)

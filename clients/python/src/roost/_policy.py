@@ -31,7 +31,10 @@ class PolicyChange:
             policy: Policy = yield from exchange.run_attempts()
         except ConflictError:
             # An earlier attempt, or a balancer's copy, may have replaced the revision.
-            policy = yield from begin_exchange(self.read_call).run_attempts()
+            try:
+                policy = yield from begin_exchange(self.read_call).run_attempts()
+            except Exception as failure:
+                raise _create_unknown_error(revision, failure) from failure
             if not self._is_applied(policy, revision):
                 raise
         except GeneratorExit:
@@ -43,10 +46,9 @@ class PolicyChange:
             try:
                 # It replaces the revision, which ends every attempt of this change.
                 yield from begin_exchange(empty_change.as_cleanup()).run_attempts()
-            except RoostError:
+            except Exception:
                 if isinstance(failure, Exception):
-                    message = f"repeat update_policy with revision={revision}: {failure}"
-                    raise RoostError("outcome_unknown", message) from failure
+                    raise _create_unknown_error(revision, failure) from failure
             raise convert_settled_failure(failure) from failure.__cause__
         return policy
 
@@ -54,3 +56,8 @@ class PolicyChange:
         return policy.revision == revision + 1 and all(
             value in (None, getattr(policy, name)) for name, value in self.values.items()
         )
+
+
+def _create_unknown_error(revision: int, failure: Exception) -> RoostError:
+    message = f"repeat update_policy with revision={revision}: {failure}"
+    return RoostError("outcome_unknown", message)

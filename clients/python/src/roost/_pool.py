@@ -11,6 +11,10 @@ Http = TypeVar("Http")
 _MAX_IDLE_CLIENTS = 100
 
 
+class ClientClosedError(RuntimeError):
+    """The attempt was not sent."""
+
+
 class HttpPool(Generic[Http]):
     """Keeps idle httpx clients by address index. Thread-safe; the caller closes the clients.
 
@@ -24,19 +28,21 @@ class HttpPool(Generic[Http]):
         self._lock = threading.Lock()
         self._idle: list[tuple[int, Http]] = []
         self._active: set[Http] = set()
+        """Without those of cleanup attempts, which a close does not end."""
         self._is_closed = False
 
-    def acquire_client(self, address_index: int) -> Http:
+    def acquire_client(self, address_index: int, is_cleanup: bool) -> Http:
         with self._lock:
-            if self._is_closed:
-                raise RuntimeError("the client is closed")
+            if self._is_closed and not is_cleanup:
+                raise ClientClosedError("the client is closed")
             for index in reversed(range(len(self._idle))):
                 if self._idle[index][0] == address_index:
                     _, http = self._idle.pop(index)
                     break
             else:
                 http = self._create_http()
-            self._active.add(http)
+            if not is_cleanup:
+                self._active.add(http)
             return http
 
     def release_client(
@@ -44,7 +50,7 @@ class HttpPool(Generic[Http]):
     ) -> Http | None:
         """Return a client to close. `outcome` is None if the attempt was interrupted."""
         with self._lock:
-            self._active.remove(http)
+            self._active.discard(http)
             if self._is_closed or outcome is None or _is_server_failure(outcome):
                 return http
             self._idle.append((address_index, http))
@@ -59,7 +65,8 @@ class HttpPool(Generic[Http]):
         """Return the clients to close. `release_client` returns an active one in either case."""
         with self._lock:
             self._is_closed = True
-            return [*(http for _, http in self._idle), *(self._active if includes_active else ())]
+            idle, self._idle = self._idle, []
+            return [*(http for _, http in idle), *(self._active if includes_active else ())]
 
 
 def _is_server_failure(outcome: httpx.Response | Exception) -> bool:

@@ -77,9 +77,11 @@ class Pager:
         self._range = {"from": first_id, "to": last_id}
         self._page_size = page_size
         self._cursor = cursor
+        self._minimums: SavedVersions = {}
 
-    def create_call(self, minimum_versions: SavedVersions) -> Call[Page]:
+    def create_call(self) -> Call[Page]:
         position: dict[str, Any] = self._range
+        minimum_versions = None
         if self._cursor is not None:
             reader_cursor, saved = json.loads(self._cursor)
             minimum_versions = {name: _parse_minimums(value) for name, value in saved.items()}
@@ -88,16 +90,20 @@ class Pager:
             "reader",
             "GET",
             "/v1/members",
-            lambda body: self._parse_page(body, minimum_versions),
+            self._parse_page,
             {**position, "limit": self._page_size},
             self.expression,
             minimum_versions,
+            self._record_minimums,
         )
 
-    def _parse_page(self, body: Any, minimum_versions: SavedVersions) -> Page:
+    def _record_minimums(self, minimums: SavedVersions) -> None:
+        self._minimums = minimums
+
+    def _parse_page(self, body: Any) -> Page:
         self.is_finished = body["next_cursor"] is None
         self._cursor = (
-            None if self.is_finished else json.dumps([body["next_cursor"], minimum_versions])
+            None if self.is_finished else json.dumps([body["next_cursor"], self._minimums])
         )
         ids = parse_value(list[int], body["ids"])
         return Page(ids, self._cursor, body["versions"], body.get("version_tags", {}))

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, Literal, SupportsIndex
 
 from ._call import Call, parse_value
+from ._events import EventBatch
 from ._ids import IdInput, check_id
 from ._load import Load, create_cancel_call, map_published
 from ._policy import PolicyChange
@@ -64,13 +65,13 @@ def publish_file(
 
 def publish_events(
     segment: str, events: Iterable[Event], *, source: str = "python", override_policy: bool = False
-) -> Call[EventResult]:
+) -> EventBatch:
     """Apply up to 10,000 events to a segment with event time. Repeat it after any failure."""
     rows = [
         {"id": check_id(id), "action": action, "as_of": as_of.isoformat()}
         for id, action, as_of in events
     ]
-    return Call(
+    call = Call(
         "writer",
         "POST",
         _format_path(segment, "/events"),
@@ -79,6 +80,7 @@ def publish_events(
         json={"events": rows},
         get_result_versions=map_published,
     )
+    return EventBatch(check_segment_name(segment), call)
 
 
 def freeze_query(segment: str, expression: str, options: LoadOptions = _DEFAULT) -> Load:

@@ -1,5 +1,6 @@
 """Last-seen versions, which keep a client's reads monotonic across readers and restores."""
 
+import bisect
 import re
 import threading
 from collections.abc import Iterable, Mapping, Sequence
@@ -19,7 +20,16 @@ _TAG = re.compile(r"[0-9a-f]{16}")
 # After a restore, a segment skips to the start of a block of version numbers from `_MIN_FLOOR` on.
 _BLOCK_LENGTH = 1_000_000
 _MIN_FLOOR = _BLOCK_LENGTH**2 + 1
-_MAX_RESPONSE_VERSION_COUNT = 8
+PROOF_VERSION_COUNT = 64
+"""The most versions in one proof. Each may cost its server a store read."""
+_BACKLOG_VERSION_COUNT = PROOF_VERSION_COUNT // 2
+_MAX_INLINE_LENGTH = 1024
+"""The characters that minimums may add to an expression, unless each segment has only one."""
+_MAX_EXPRESSION_LENGTH = 65_535
+# A URL's query has up to 65,536 characters in httpx, and an escaped character takes three.
+_MAX_PADDED_LENGTH = 60_000
+_ESCAPED_CHARACTERS = ">\t\r\n"
+_WHITESPACE = re.compile(r"[ \t\r\n]+")
 
 
 class SavedVersion(NamedTuple):
@@ -44,16 +54,15 @@ class LastSeenVersions:
     """The versions of each segment that a client has read or published. Thread-safe.
 
     After a restore, a higher number need not descend from a lower one. So a version is kept until
-    a reader has accepted it as a minimum, and that reply's version replaces it.
+    a server has accepted it as a minimum, and that reply's version replaces it.
     """
 
     def __init__(self) -> None:
         self._lock = ProcessLocal(threading.Lock)
-        self._imported: dict[str, list[SavedVersion]] = {}
-        self._received: dict[str, list[SavedVersion]] = {}
-        """From responses, ascending. A client that only publishes keeps the highest few."""
         self._minimums: dict[str, list[SavedVersion]] = {}
-        """Both of the above. A change replaces the list, so a read takes no lock."""
+        """Ascending. A change replaces the list, so a read takes no lock."""
+        self._claimed_counts: dict[str, int] = {}
+        """The length of a list at its last `claim_backlog`, until a proof shortens the list."""
         self.revision = 0
         """Rises after every change of `_minimums`."""
 
@@ -67,29 +76,39 @@ class LastSeenVersions:
         saved = _combine_tags(versions, version_tags or {})
         with self._lock.get_value():
             for name, version in saved.items():
-                self._imported[name] = _remove_implied([*self._imported.get(name, ()), version])
-                self._update_minimums(name)
+                self._set_minimums(name, _insert_version(self._minimums.get(name, []), version))
 
     def record_response(
         self, versions: Mapping[str, int], version_tags: Mapping[str, str], accepted: SavedVersions
     ) -> None:
-        """Record a response's versions, which descend from the `accepted` minimums."""
+        """Record the versions of a read, which descend from the `accepted` minimums."""
         saved = _combine_tags(versions, version_tags)
         with self._lock.get_value():
             for name, version in saved.items():
                 proven = [old for old in accepted.get(name, ()) if old.number <= version.number]
-                received = _remove_proven(self._received.get(name, ()), proven)
-                if imported := _remove_proven(self._imported.pop(name, ()), proven):
-                    self._imported[name] = imported
+                kept = _remove_proven(self._minimums.get(name, ()), proven)
                 # An older pin or page is no news. Any other version replaces what it has proven.
-                if proven or not received or version.number >= received[-1].number:
-                    received = _remove_implied([*received, version])
-                self._received[name] = received[-_MAX_RESPONSE_VERSION_COUNT:]
-                self._update_minimums(name)
+                if proven or not kept or version.number >= kept[-1].number:
+                    self._set_minimums(name, _insert_version(kept, version))
 
-    def _update_minimums(self, name: str) -> None:
-        minimums = _remove_implied([*self._imported.get(name, ()), *self._received.get(name, ())])
+    def claim_backlog(self, name: str) -> Sequence[SavedVersion]:
+        """Return versions to prove, to one caller for each `_BACKLOG_VERSION_COUNT` new ones."""
+        with self._lock.get_value():
+            versions = self._minimums.get(name, [])
+            if len(versions) < self._claimed_counts.get(name, 0) + _BACKLOG_VERSION_COUNT:
+                return []
+            self._claimed_counts[name] = len(versions)
+            return versions[:PROOF_VERSION_COUNT]
+
+    def record_loss(self, name: str, versions: Sequence[SavedVersion]) -> None:
+        """Keep `versions`, of which the store has lost one. They alone fail every query."""
+        with self._lock.get_value():
+            self._set_minimums(name, _remove_implied([*versions, *self._minimums[name][-1:]]))
+
+    def _set_minimums(self, name: str, minimums: list[SavedVersion]) -> None:
         if minimums != self._minimums.get(name):
+            if len(minimums) < self._claimed_counts.get(name, 0):
+                del self._claimed_counts[name]
             self._minimums[name] = minimums
             self.revision += 1
 
@@ -134,7 +153,25 @@ def require_versions(expression: str, minimums: SavedVersions) -> str:
             constraints, versions = "", _remove_implied([*versions, SavedVersion(int(own[1]))])
         return match["name"] + constraints + "".join(map(SavedVersion.format_minimum, versions))
 
-    return _OPERAND.sub(rewrite_operand, expression)
+    text = _OPERAND.sub(rewrite_operand, expression)
+    url_length = len(text) + 2 * sum(map(text.count, _ESCAPED_CHARACTERS))
+    # Without padding, 256 operands and a minimum for each fit into a URL.
+    if url_length > _MAX_PADDED_LENGTH and len(expression) <= _MAX_EXPRESSION_LENGTH:
+        return _WHITESPACE.sub(" ", text)
+    return text
+
+
+def needs_proofs(expression: str, minimums: SavedVersions) -> bool:
+    """Return whether `minimums` are too many to send with the expression."""
+    if all(len(versions) == 1 for versions in minimums.values()):
+        return False
+    lengths = {
+        name: sum(len(version.format_minimum()) for version in versions[:_MAX_INLINE_LENGTH])
+        for name, versions in minimums.items()
+    }
+    return (
+        sum(lengths.get(name, 0) for name in list_unpinned_names(expression)) > _MAX_INLINE_LENGTH
+    )
 
 
 def _is_unpinned(operand: re.Match[str]) -> bool:
@@ -155,7 +192,23 @@ def _combine_tags(versions: Mapping[str, int], tags: Mapping[str, str]) -> dict[
 def _remove_proven(
     versions: Iterable[SavedVersion], proven: Sequence[SavedVersion]
 ) -> list[SavedVersion]:
-    return [version for version in versions if not any(other.implies(version) for other in proven)]
+    # Only an equal version implies a tagged one.
+    proven_set = set(proven)
+    return [
+        version
+        for version in versions
+        if version not in proven_set
+        and (version.tag or not any(other.implies(version) for other in proven))
+    ]
+
+
+def _insert_version(versions: Sequence[SavedVersion], version: SavedVersion) -> list[SavedVersion]:
+    """As `_remove_implied([*versions, version])`, in linear time."""
+    if not version.tag and any(other.implies(version) for other in versions):
+        return list(versions)
+    kept = _remove_proven(versions, [version])
+    bisect.insort(kept, version)
+    return kept
 
 
 def _remove_implied(versions: Iterable[SavedVersion]) -> list[SavedVersion]:

@@ -44,7 +44,10 @@ class PermissionDeniedError(RoostError):
 
 
 class OutcomeUnknownError(RoostError):
-    """The load may have been published, or may still be. Repeat the call with `options`."""
+    """The load may have been published, or may still be. Repeat the call with `options`.
+
+    For `publish_events`, `load_id` is empty: repeat the call unchanged.
+    """
 
     def __init__(
         self, message: str, load_id: str, base: int | None, options: LoadOptions | None = None
@@ -53,10 +56,8 @@ class OutcomeUnknownError(RoostError):
         self.load_id = load_id
         self.base = base
         self.start_version = self.options.start_version
-        super().__init__(
-            "outcome_unknown",
-            f"load_id={load_id!r}, base={base}, start_version={self.start_version}: {message}",
-        )
+        prefix = f"load_id={load_id!r}, base={base}, start_version={self.start_version}: "
+        super().__init__("outcome_unknown", prefix + message if load_id else message)
         self.args = (message, load_id, base, options)  # For pickle.
 
 

@@ -1,7 +1,9 @@
 """Runs a dispatcher on an asyncio event loop."""
 
 import asyncio
+import os
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from .._check import BatchStep
@@ -21,6 +23,7 @@ class AsyncDriver:
         self.batch_semaphore = asyncio.Semaphore(MAX_CONCURRENT_BATCHES)
         self.dispatcher = Dispatcher(settings, self)
         self._timer: asyncio.TimerHandle | None = None
+        self._pid = os.getpid()
 
     def watch_socket(self, descriptor: int, is_writing: bool, handler: Callable[[], None]) -> None:
         self.loop.add_reader(descriptor, handler)
@@ -63,6 +66,12 @@ class AsyncDriver:
         self.dispatcher.close()
         if self._timer:
             self._timer.cancel()
+
+    def close_soon(self) -> None:
+        """Thread-safe. A forked child leaves the sockets in its parent's selector."""
+        if os.getpid() == self._pid:
+            with suppress(RuntimeError):  # The loop is closed, and has released the sockets.
+                self.loop.call_soon_threadsafe(self.close)
 
     def _send_queued_checks(self) -> None:
         self.dispatcher.send_queued_checks()

@@ -15,7 +15,8 @@ from .settings import NativeSettings
 class _Waiter:
     is_done = False
     outcome: Any = None
-    condition: threading.Condition | None = None
+    wakeup: "threading.Lock | None" = None
+    """Held while its thread sleeps."""
 
     def done(self) -> bool:
         return self.is_done
@@ -23,8 +24,13 @@ class _Waiter:
     def set_result(self, outcome: Any) -> None:
         self.outcome = outcome
         self.is_done = True
-        if self.condition:
-            self.condition.notify()
+        if self.wakeup:
+            self.wake_thread()
+
+    def wake_thread(self) -> None:
+        wakeup, self.wakeup = self.wakeup, None
+        if wakeup:
+            wakeup.release()
 
 
 class BlockingDriver:
@@ -32,17 +38,29 @@ class BlockingDriver:
 
     One waiting caller at a time polls the sockets for all. `_lock` guards the dispatcher, and is
     free during that wait. Checks that queue up behind the lock are merged.
+
+    A signal handler may raise at any point, also in a `finally`, so no caller depends on another's
+    cleanup:
+
+    - A call holds a lock of its own in a `with` statement, and polls only while it holds that.
+    - An interrupted change leaves `_is_changing` set. The next caller then replaces the dispatcher,
+      and each call that used the old one ends without an outcome.
+    - A sleeping caller looks for both once a tick.
     """
 
     def __init__(self, settings: NativeSettings) -> None:
         self.dispatcher = Dispatcher(settings, self)
+        self._settings = settings
         self._handlers: dict[int, Callable[[], None]] = {}
         # The module `selectors` would add a tenth to the CPU time of a check.
         self._poller: Any = None
         self._tick_timeout = 0.0
         # A signal handler may close the client.
         self._lock = threading.RLock()
-        self._polling_thread: int | None = None
+        self._is_changing = False
+        self._is_closed = False
+        self._thread_state = threading.local()
+        self._polling_call = threading.Lock()
         self._followers: dict[_Waiter, None] = {}
         self._tick_time = 0.0
 
@@ -61,91 +79,103 @@ class BlockingDriver:
         """Return a `Result`, or the `Outcome` of a failure."""
         dispatcher, waiter = self.dispatcher, _Waiter()
         dispatcher.queued_checks.append((dispatcher.get_query(expression), id, waiter))
-        self._run_until_done(dispatcher.send_queued_checks, [waiter])
+        self._run_until_done(dispatcher, dispatcher.send_queued_checks, [waiter])
         return waiter.outcome
 
     def run_step(self, step: BatchStep) -> list[Outcome]:
+        dispatcher = self.dispatcher
         waiters: list[_Waiter] = []
 
         def create_waiter() -> _Waiter:
             waiters.append(_Waiter())
             return waiters[-1]
 
-        self._run_until_done(lambda: step.send_parts(self.dispatcher, create_waiter), waiters)
+        self._run_until_done(
+            dispatcher, lambda: step.send_parts(dispatcher, create_waiter), waiters
+        )
         return [waiter.outcome for waiter in waiters]
 
     def close(self) -> None:
         with self._lock:
-            self.dispatcher.close()
-            self._poller = None  # Its descriptor closes once no thread is polling.
+            self._is_closed = True
+            self._close_dispatcher()
 
-    def _run_until_done(self, send_requests: Callable[[], None], waiters: list[_Waiter]) -> None:
-        thread = threading.get_ident()
-        if self._polling_thread == thread:
-            return  # A signal handler has interrupted the poll, so its check takes HTTP.
+    def _close_dispatcher(self) -> None:
+        # The poller's descriptor closes once no thread is polling.
+        self._handlers, self._poller = {}, None
+        self.dispatcher.close()
+
+    def _run_until_done(
+        self, dispatcher: Dispatcher, send_requests: Callable[[], None], waiters: list[_Waiter]
+    ) -> None:
+        outer_call = getattr(self._thread_state, "call", None)
+        if outer_call and outer_call.locked():
+            return  # A signal handler has interrupted a check, so its own check takes HTTP.
+        call = self._thread_state.call = threading.Lock()
         try:
-            with self._lock:
-                try:
+            with call:
+                with self._lock:
+                    if not self._begin_change(dispatcher):
+                        return
                     send_requests()
-                except BaseException:
-                    self._abort_requests()
-                    raise
-                if self._polling_thread is None:
-                    self._polling_thread = thread
-            if self._polling_thread == thread and waiters[0].is_done:
-                self._poll_sockets(0)  # Handshakes advance even while HTTP answers all checks.
-            for waiter in waiters:
-                while not waiter.is_done:
-                    if self._polling_thread == thread:
-                        self._poll_sockets(self._tick_timeout)
-                    else:
-                        self._follow_poller(waiter, thread)
+                    self._is_changing = False
+                    if not self._polling_call.locked():
+                        self._polling_call = call
+                if self._polling_call is call and waiters[0].is_done:
+                    # Handshakes advance even while HTTP answers all checks.
+                    self._poll_sockets(dispatcher, 0)
+                for waiter in waiters:
+                    while not waiter.is_done and self.dispatcher is dispatcher:
+                        if self._polling_call is call:
+                            self._poll_sockets(dispatcher, self._tick_timeout)
+                        else:
+                            self._follow_poller(waiter, call)
         finally:
             with self._lock:
                 for waiter in waiters:
                     waiter.is_done = True
-                if self._polling_thread == thread or self._polling_thread is None:
-                    self._polling_thread = None
-                    if self._followers:
-                        self._wake_follower()
+                    self._followers.pop(waiter, None)
+                if self._followers and not self._polling_call.locked():
+                    # It polls, or wakes the next when its own call ends.
+                    follower = next(iter(self._followers))
+                    del self._followers[follower]
+                    follower.wake_thread()
 
-    def _poll_sockets(self, timeout: float) -> None:
+    def _begin_change(self, dispatcher: Dispatcher) -> bool:
+        """Return whether `dispatcher` may be used. The caller holds `_lock`."""
+        if self._is_changing:
+            # An interrupt may have separated bytes from their frame, or a waiter from its request.
+            self._close_dispatcher()
+            self.dispatcher = Dispatcher(self._settings, self)
+            if self._is_closed:
+                self.dispatcher.close()
+        is_current = self._is_changing = self.dispatcher is dispatcher
+        return is_current
+
+    def _poll_sockets(self, dispatcher: Dispatcher, timeout: float) -> None:
         poller = self._poller
         events = poller.poll(timeout) if poller else ()
         with self._lock:
-            try:
+            if self._begin_change(dispatcher):
                 for descriptor, _ in events:
                     if handler := self._handlers.get(descriptor):
                         handler()
                 if (now := time.monotonic()) >= self._tick_time:
                     self._tick_time = now + TICK_SECONDS
-                    self.dispatcher.run_tick()
-            except BaseException:
-                self._abort_requests()
-                raise
+                    dispatcher.run_tick()
+                self._is_changing = False
 
-    def _abort_requests(self) -> None:
-        """An interrupt may have separated bytes from their frame, or a waiter from its request."""
-        self.dispatcher.close_connections()
-        for waiter in self._followers:
-            if not waiter.is_done:
-                waiter.set_result(None)
-
-    def _follow_poller(self, waiter: _Waiter, thread: int) -> None:
-        """Return when `waiter` is done, or when this thread has to poll."""
+    def _follow_poller(self, waiter: _Waiter, call: threading.Lock) -> None:
+        """Become the poller, or sleep until `waiter` is done or the poller leaves, for a tick."""
+        wakeup = threading.Lock()
+        wakeup.acquire()
         with self._lock:
-            waiter.condition = threading.Condition(self._lock)
+            self._followers.pop(waiter, None)
+            if waiter.is_done:
+                return
+            if not self._polling_call.locked():
+                self._polling_call = call
+                return
+            waiter.wakeup = wakeup
             self._followers[waiter] = None
-            try:
-                while self._polling_thread is not None and not waiter.is_done:
-                    waiter.condition.wait()
-            finally:
-                del self._followers[waiter]
-            if self._polling_thread is None:
-                self._polling_thread = thread
-
-    def _wake_follower(self) -> None:
-        """It polls, or wakes the next when its own call ends."""
-        condition = next(iter(self._followers)).condition
-        assert condition is not None
-        condition.notify()
+        wakeup.acquire(timeout=TICK_SECONDS)

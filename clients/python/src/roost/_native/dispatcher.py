@@ -57,6 +57,7 @@ class Dispatcher:
         self.queued_checks: deque[tuple[Query, int, Waiter]] = deque()
         """Any thread may append to it, and may call `get_query`."""
         self.requests: dict[int, _Request] = {}
+        """An entry outlasts its waiters, since an endpoint takes an interrupt for its failure."""
         self.router = Router(settings, lambda target: Endpoint(target, settings, reactor, self))
         self._settings = settings
         self._is_closed = not settings.is_enabled
@@ -160,22 +161,24 @@ class Dispatcher:
         valid_values = b"\0\1\2" if len(waiters) > 1 else b"\0\1"
         if len(members) != id_count or members.translate(None, valid_values):
             raise ValueError(f"the reply does not hold {id_count} answers")
-        del self.requests[request_id]
         if batch_size is not None:
-            return _complete_waiters(waiters, Answers(members, versions))
-        _, numbers, tags = versions
-        for index, waiter in enumerate(waiters):
-            if members[index] == frames.UNDECIDED:
-                self.requests[request_id + 1 + index] = endpoint, query, deadline, [waiter], None
-            elif not waiter.done():
-                waiter.set_result(Result(members[index] == 1, numbers.copy(), tags.copy()))
+            _complete_waiters(waiters, Answers(members, versions))
+        else:
+            _, numbers, tags = versions
+            for index, waiter in enumerate(waiters):
+                if members[index] == frames.UNDECIDED:
+                    single: _Request = endpoint, query, deadline, [waiter], None
+                    self.requests[request_id + 1 + index] = single
+                elif not waiter.done():
+                    waiter.set_result(Result(members[index] == 1, numbers.copy(), tags.copy()))
+        self.requests.pop(request_id, None)
 
     def _handle_error(self, endpoint: Endpoint, request_id: int, payload: bytes) -> None:
         _, query, _, waiters, _ = self.requests[request_id]
         refusal, tombstones = frames.decode_error(payload)
         query.record_tombstones(tombstones)
-        del self.requests[request_id]
         _complete_waiters(waiters, refusal)
+        self.requests.pop(request_id, None)
         if refusal and refusal.code in _READER_FAILURE_CODES:
             endpoint.prefer_others()
 
@@ -224,20 +227,18 @@ class Dispatcher:
 
     def _end_requests(self, is_ended: Callable[[_Request], bool], outcome: Outcome) -> None:
         for request_id in [id for id, request in self.requests.items() if is_ended(request)]:
-            endpoint, _, _, waiters, _ = self.requests.pop(request_id)
+            endpoint, _, _, waiters, _ = self.requests[request_id]
             _complete_waiters(waiters, outcome)
+            del self.requests[request_id]
             if endpoint:
                 endpoint.add_cancellation(request_id)
 
-    def close_connections(self) -> None:
+    def close(self) -> None:
         """Hand all checks back to their callers."""
+        self._is_closed = True
         for endpoint in self.router.list_endpoints():
             endpoint.close()
         self._end_requests(lambda _: True, None)
-
-    def close(self) -> None:
-        self._is_closed = True
-        self.close_connections()
         self.router.assignment = None
         self.router.clear_routes()
 

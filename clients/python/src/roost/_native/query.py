@@ -10,6 +10,7 @@ from .._versions import (
     SavedVersion,
     SavedVersions,
     list_unpinned_names,
+    needs_proofs,
     require_versions,
 )
 from . import frames
@@ -64,12 +65,14 @@ class Query:
         """Of the last-seen versions, when they were last found to equal `minimums`."""
         self.flags = frames.TAG_FLAGS | (frames.EXACT_VERSIONS_FLAG if is_exact else 0)
         self.encoding = self._encode_query() if expression.has_known_syntax else b""
-        """Empty if only HTTP can send the query, or report what is wrong with it."""
+        """Empty if only HTTP can send the query, prove its minimums, or report what is wrong."""
         self.versions = ReplyVersions(b"", {}, {})
         """Of the last reply."""
         self._last_seen = last_seen
 
     def _encode_query(self) -> bytes:
+        if needs_proofs(self.expression.text, self.minimums):
+            return b""
         # The frame holds one version of each segment, so the text seldom changes.
         others = {name: saved[:-1] for name, saved in self.minimums.items() if len(saved) > 1}
         text = self.expression.text

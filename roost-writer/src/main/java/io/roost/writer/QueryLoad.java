@@ -19,10 +19,12 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputReader;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Prepares the publish of a query's result. */
 public final class QueryLoad {
   private static final int POINTER_READ_PARALLELISM = 32;
+  private static final int HISTORY_READ_PARALLELISM = 8;
+  private static final Pattern SOURCE_VERSION = Pattern.compile("(\\S+)@(\\d+)");
 
   /** A started query: its ids, and the version of each operand. */
   private record Evaluation(IdSource source, Map<String, TaggedVersion> versions) {}
@@ -83,6 +87,25 @@ public final class QueryLoad {
   public static void checkConstraints(ObjectStore store, Expression expression) {
     var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
     var _ = requireCurrentVersions(metadata, expression);
+  }
+
+  /** Returns the current version of {@code segment}, if its history has all {@code versions}. */
+  public static TaggedVersion findDescendant(
+      ObjectStore store, String segment, List<TaggedVersion> versions) {
+    var metadata = new MetadataReader(store, StorageEnvironment.SYSTEM.createRetrier());
+    Pointer pointer = readVerifiedPointer(metadata, segment);
+    StorageEnvironment.SYSTEM.forEachInParallel(
+        versions, HISTORY_READ_PARALLELISM, saved -> checkSavedVersion(metadata, pointer, saved));
+    VersionRecord current = metadata.readRecord(pointer, pointer.getVersion());
+    return new TaggedVersion(current.version(), current.getTag());
+  }
+
+  /** Returns the version of each operand that the freeze of {@code record} has read. */
+  public static Map<String, Long> parseSourceVersions(VersionRecord record) {
+    return SOURCE_VERSION
+        .matcher(record.notes().getOrDefault(SegmentLoader.SOURCE_VERSIONS_NOTE, ""))
+        .results()
+        .collect(Collectors.toMap(match -> match.group(1), match -> Long.valueOf(match.group(2))));
   }
 
   private static Evaluation queryReader(
@@ -177,14 +200,20 @@ public final class QueryLoad {
       throw MetadataReader.createNotFoundError(segment);
     }
     for (TaggedVersion saved : expression.getSavedVersions(index)) {
-      if (saved.tag() != TaggedVersion.NO_TAG
-          || saved.number() > pointer.getVersion()
-          || VersionGaps.mayBeSkipped(saved.number(), pointer.getVersion())) {
-        saved.checkTag(segment, metadata.readMinimumRecord(pointer, saved.number()).getTag());
-      }
+      checkSavedVersion(metadata, pointer, saved);
     }
     long pinned = expression.getPinnedVersion(index);
     return metadata.readRecord(pointer, pinned == 0 ? pointer.getVersion() : pinned);
+  }
+
+  private static void checkSavedVersion(
+      MetadataReader metadata, Pointer pointer, TaggedVersion saved) {
+    if (saved.tag() != TaggedVersion.NO_TAG
+        || saved.number() > pointer.getVersion()
+        || VersionGaps.mayBeSkipped(saved.number(), pointer.getVersion())) {
+      saved.checkTag(
+          pointer.segment(), metadata.readMinimumRecord(pointer, saved.number()).getTag());
+    }
   }
 
   static Pointer readVerifiedPointer(MetadataReader metadata, String operand) {

@@ -228,7 +228,14 @@ final class LoadEndpoints {
   private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {
     LoadRequest load = untimed.withAsOf(request.getAsOf());
     if (!request.getFlag("dry_run")) {
-      return reportPublish(request, () -> loader.publishQueued(load));
+      long startNanos = System.nanoTime();
+      VersionRecord record = loader.publishQueued(load);
+      Map<String, @Nullable Object> fields = reportVersion(request, record, startNanos);
+      if (load.change() instanceof SegmentChange.Query
+          || load.change() instanceof SegmentChange.Repeat) {
+        fields.put("versions", QueryLoad.parseSourceVersions(record));
+      }
+      return fields;
     }
     LoadPreview preview = loader.previewSegment(load, true);
     if (preview.refusal() != null) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Expression;
 import io.roost.protocol.Ids;
 import io.roost.protocol.Principal;
 import io.roost.protocol.Right;
 import io.roost.protocol.SegmentNames;
+import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.IdHistory;
@@ -18,6 +20,7 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.StartQuery;
 import io.roost.storage.store.ObjectStore;
+import io.roost.writer.QueryLoad;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.security.DigestInputStream;
@@ -107,7 +110,7 @@ final class SegmentEndpoints {
                 Route.Kind.SMALL,
                 ANY_RIGHT,
                 this::readVersion,
-                List.of("age_ms", "min_version", "max_version", "load_id", "mode")),
+                List.of("age_ms", "min_version", "max_version", "load_id", "mode", "last_seen")),
             "GET /v1/segments/{name}/history",
             new Route(Route.Kind.OTHER, READ, this::readHistory, List.of("limit", "cursor", "id")),
             "GET /v1/segments/{name}/policy",
@@ -181,6 +184,9 @@ final class SegmentEndpoints {
 
   private Map<String, ?> readVersion(SegmentRequest request) {
     QueryParameters parameters = request.parameters();
+    if (parameters.getOptional("last_seen") != null) {
+      return proveVersions(request);
+    }
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("segment", request.segment());
     if (request.route().parameterNames().stream()
@@ -202,6 +208,25 @@ final class SegmentEndpoints {
     fields.put("version", start.version());
     fields.put("age_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start.sentNanos()));
     return fields;
+  }
+
+  private Map<String, ?> proveVersions(SegmentRequest request) {
+    request.parameters().allowOnly(List.of("last_seen"));
+    String segment = request.segment();
+    Expression lastSeen = Expression.parse(request.parameters().getRequired("last_seen"));
+    if (lastSeen.getSegmentCount() != 1 || !lastSeen.getSegment(0).equals(segment)) {
+      throw Arguments.createError("last_seen must name only the segment " + segment);
+    }
+    TaggedVersion current = QueryLoad.findDescendant(store, segment, lastSeen.getSavedVersions(0));
+    return Map.of(
+        "segment",
+        segment,
+        "version",
+        current.number(),
+        "versions",
+        Map.of(segment, current.number()),
+        "version_tags",
+        Map.of(segment, TaggedVersion.formatTag(current.tag())));
   }
 
   private Map<String, ?> readHistory(SegmentRequest request) {
