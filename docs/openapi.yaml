@@ -441,7 +441,14 @@ paths:
                   type: string
                   description: An expression whose version constraints the store must meet. It may differ when a load id is repeated.
       responses:
-        "200": {$ref: "#/components/responses/Published"}
+        "200":
+          description: The acknowledged version and the versions that it has read, or the preview of a dry run.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Frozen"}
+                  - {$ref: "#/components/schemas/Preview"}
         default: {$ref: "#/components/responses/Error"}
   /v1/segments/{name}/events:
     post:
@@ -932,7 +939,16 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         version_tag: {$ref: "#/components/schemas/VersionTag"}
         cardinality: {$ref: "#/components/schemas/LoadCount"}
-        versions: {$ref: "#/components/schemas/Versions", description: The versions that a freeze has read.}
+    Frozen:
+      type: object
+      additionalProperties: false
+      required: [segment, version, version_tag, cardinality, versions]
+      properties:
+        segment: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        version_tag: {$ref: "#/components/schemas/VersionTag"}
+        cardinality: {$ref: "#/components/schemas/LoadCount"}
+        versions: {$ref: "#/components/schemas/Versions"}
     Preview:
       type: object
       additionalProperties: false
