@@ -826,7 +826,7 @@ components:
     as_of:
       name: as_of
       in: query
-      description: The event time, which a segment with that policy needs. It takes the place of start_version.
+      description: The event time, which a segment with that policy needs. It takes the place of start_version. For an export, it is the time up to which the export has every event.
       schema: {type: string, format: date-time}
     load_id:
       name: load_id

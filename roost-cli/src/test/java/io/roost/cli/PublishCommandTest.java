@@ -12,6 +12,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +51,21 @@ class PublishCommandTest {
 
     runCommand(0, "policy a --no-event-time");
     runCommand(0, "publish a --add", ids);
+  }
+
+  @Test
+  void anExportThatIsDatedAsDocumentedKeepsAnEventInTransit() throws IOException {
+    Matcher example =
+        Pattern.compile("The snapshot began at (\\S+),.*\\n.* (--as-of .*)")
+            .matcher(Files.readString(Path.of("../docs/event-time.md")).replace("2027-", "2020-"));
+    assertThat(example.find()).isTrue();
+    runCommand(0, "publish a --allow-empty", writeFile("empty.txt", ""));
+    runCommand(0, "policy a --event-time");
+    Instant eventTime = Instant.parse(example.group(1)).minusSeconds(60);
+    runCommand(0, "publish a --as-of " + eventTime + " --add", writeFile("event.txt", "7"));
+
+    assertThat(runCommand(0, "publish a " + example.group(2), writeFile("export.txt", "1")))
+        .contains("a\t3\t2");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.roost.writer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.roost.client.QueryResult;
@@ -11,6 +12,8 @@ import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
+import io.roost.storage.metadata.EventTimeState;
+import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionGaps;
@@ -19,9 +22,11 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputReader;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
@@ -81,6 +86,25 @@ public final class QueryLoad {
           var source = new StoreQuery(store, expression);
           return new Evaluation(source, source.getVersions());
         });
+  }
+
+  /**
+   * Gives a dated freeze without a load id or a base one that all of its repeats share. Otherwise a
+   * repeat would evaluate later operands, and a tie in time would unite both results. After a
+   * version without an event time, such as a deletion, the freeze is a new load.
+   */
+  public static LoadOptions resolveLoadId(
+      Publisher publisher,
+      String segment,
+      String query,
+      @Nullable Instant asOf,
+      LoadOptions options) {
+    if (asOf == null || options.loadId() != null || options.baseVersion() != null) {
+      return options;
+    }
+    long baseVersion = EventTimeState.of(publisher.readPointer(segment), asOf).baseVersion();
+    String identity = baseVersion + " " + Events.createStamp(asOf, false) + " " + query;
+    return options.withLoadId("freeze-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
   }
 
   /** Fails as a reader does unless {@code store} meets the constraints in {@code expression}. */

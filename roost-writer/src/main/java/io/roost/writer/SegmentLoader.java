@@ -5,6 +5,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.Events;
+import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
@@ -116,16 +117,17 @@ public final class SegmentLoader {
 
   private VersionRecord publishTimedReplacement(LoadRequest request, Instant asOf) {
     String segment = request.segment();
+    LoadOptions options = publisher.startLoad(segment, request.options());
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       Content content = readContent(request.change(), observeRead(reservation));
       checkRowCount(request, content.rowCount());
       TimedReplacement replacement = content.withTime(asOf);
-      SegmentVersion base = publisher.searchHistory(segment, replacement);
+      SegmentVersion base = publisher.searchHistory(segment, replacement, options);
       return queues.runLoad(
           segment,
           () -> {
             reservation.reserveRewrite(base);
-            return publisher.publishReplacement(segment, replacement, request.options());
+            return publisher.publishReplacement(segment, replacement, options);
           });
     }
   }
@@ -141,7 +143,7 @@ public final class SegmentLoader {
         return load.publishUpdate(input.update());
       }
       if (request.change() instanceof SegmentChange.Repeat repeat) {
-        checkRowCount(request, repeat.original().getCardinality());
+        checkRowCount(request, getRowCount(request, repeat.original()));
         return load.repeatVersion(record ->
             record.equals(repeat.original()) && TimedReplacement.hasTime(record, request.asOf()));
       }
@@ -170,11 +172,13 @@ public final class SegmentLoader {
     }
   }
 
-  /** Queues {@code events} with the segment's other updates. {@code options} have no load id. */
-  public EventResult publishEvents(String segment, Events events, LoadOptions options) {
+  /** Queues the events of {@code ids} and {@code stamps}. {@code options} have no load id. */
+  public EventResult publishEvents(String segment, int[] ids, long[] stamps, LoadOptions options) {
+    Events events = Events.of(ids, stamps);
     try (MemoryBudget.Reservation reservation = budget.createReservation()) {
       PendingUpdate update = publisher.beginUpdate(segment, options);
       progress.accept(events.size());
+      update.setNamedIds(UpdateIds.ofEvents(ids, stamps));
       VersionRecord record = queueUpdate(update, IdUpdate.of(events), reservation);
       return new EventResult(record, update.getAppliedEvents());
     }
@@ -225,7 +229,7 @@ public final class SegmentLoader {
               request.segment(), asOf == null ? started : started.withStartVersion(null));
       if (request.change() instanceof SegmentChange.Repeat(VersionRecord original)) {
         load.checkNotUndone();
-        return previewRepeat(request, original, original.getCardinality());
+        return previewRepeat(request, original, getRowCount(request, original));
       }
       Content content = readContent(request.change(), observeRead(reservation));
       load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
@@ -268,8 +272,16 @@ public final class SegmentLoader {
       publisher.checkUpdate(pending);
     }
     load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
-    IdUpdate update = pending == null ? input.update() : pending.getEffectiveChange();
-    return previewIds(request, load, load.applyUpdate(update), input.rowCount());
+    IdSet ids = pending == null ? load.applyUpdate(input.update()) : load.applyUpdate(pending);
+    return previewIds(request, load, ids, input.rowCount());
+  }
+
+  /** Returns the rows of the query that published {@code original}, as far as they are known. */
+  private static long getRowCount(LoadRequest request, VersionRecord original) {
+    // A dated version also has the effect of later events. Its first attempt passed the check.
+    return request.asOf() != null && request.expectedRowCount() != null
+        ? request.expectedRowCount()
+        : original.getCardinality();
   }
 
   /** A repeat changes nothing. */

@@ -6,6 +6,7 @@ import io.roost.writer.EventTimes;
 import io.roost.writer.LoadPreview;
 import io.roost.writer.LoadRequest;
 import io.roost.writer.SegmentLoader;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,16 @@ abstract class LoadCommand extends AdminCommand {
       names = "--as-of",
       paramLabel = "TIME",
       description =
-          "The event time, such as 2027-01-31T09:30:00Z, for a segment whose policy has --event-time.")
+          "The event time, such as 2027-01-31T09:30:00Z, for a segment whose policy has --event-time. For an export, pass the time up to which it has every event: the start of its snapshot minus the greatest delivery delay.")
   private @Nullable String asOf;
+
+  final @Nullable Instant parseAsOf() {
+    return asOf == null ? null : EventTimes.parseTime("--as-of", asOf);
+  }
 
   /** Publishes or previews one version and prints the result. Thread-safe. */
   final void executeLoad(SegmentLoader loader, LoadRequest untimed, ProgressLine progress) {
-    LoadRequest request =
-        untimed.withAsOf(asOf == null ? null : EventTimes.parseTime("--as-of", asOf));
+    LoadRequest request = untimed.withAsOf(parseAsOf());
     if (!inputFlags.isDryRun) {
       VersionRecord record = loader.publishSegment(request);
       progress.printAbove(() -> printVersion(record));

@@ -93,7 +93,8 @@ final class PublishCommand extends LoadCommand {
                   client,
                   segment,
                   query,
-                  createLoadOptions("query"),
+                  QueryLoad.resolveLoadId(
+                      publisher, segment, query, parseAsOf(), createLoadOptions("query")),
                   expectedRowCount),
               progress);
         }

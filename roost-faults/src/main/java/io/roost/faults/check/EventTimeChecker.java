@@ -104,22 +104,19 @@ final class EventTimeChecker {
     });
   }
 
-  /** A request's entries are its latest addition and its latest removal of the id. */
+  /** Each event of the id is an entry, also within one request. */
   private void addExpectedEntries(long version, TimedLoad load) {
-    Map<String, Long> secondByAction = new HashMap<>();
     for (Change change : load.changes()) {
       if (change.id() == TimedLoad.AUDITED_ID) {
         String action = change.isAddition() ? "add" : "remove";
-        secondByAction.merge(
-            load.kind() == TimedLoad.Kind.EXPORT ? "replace" : action,
-            change.epochSecond(),
-            Math::max);
-      }
-    }
-    secondByAction.forEach((action, second) ->
         expectedEntries.add(
             new Event.IdEntry(
-                version, load.name(), action, Instant.ofEpochSecond(second).toString())));
+                version,
+                load.name(),
+                load.kind() == TimedLoad.Kind.EXPORT ? "replace" : action,
+                Instant.ofEpochSecond(change.epochSecond()).toString()));
+      }
+    }
   }
 
   private void checkIdHistory(List<Event.IdEntry> entries) {

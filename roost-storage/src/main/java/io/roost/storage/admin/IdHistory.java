@@ -5,6 +5,7 @@ import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.IdIndex;
 import io.roost.storage.metadata.IdIndexBlock;
@@ -20,6 +21,7 @@ import io.roost.storage.publish.TimedReplacement;
 import io.roost.storage.store.ObjectStore;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -160,26 +162,35 @@ public record IdHistory(long firstVersion, List<Entry> entries, @Nullable Long n
     for (int index = 0; index < loadIds.size(); index++) {
       UpdateIds.Load load =
           hasLoads ? applied.loads().get(index) : new UpdateIds.Load(record.source(), applied);
+      int firstIndex = entries.size();
       for (boolean isAddition : List.of(true, false)) {
-        Long stamp = load.ids().findStamp(id, isAddition);
-        if (stamp != null) {
+        for (long stamp : load.ids().listStamps(id, isAddition)) {
           entries.add(
               new Entry(
                   record.version(),
                   record.publishedAt(),
                   isAddition ? Action.ADD : Action.REMOVE,
                   stamp == 0 ? null : Events.getTime(stamp),
-                  stamp != 0 && !stamp.equals(applied.findStamp(id, isAddition)),
+                  stamp != 0 && !applied.listStamps(id, isAddition).contains(stamp),
                   loadIds.get(index),
                   load.source(),
                   TokenNames.findName(record, loadIds.get(index)).orElse(null)));
         }
       }
+      // The event that counts is the last of its load.
+      entries
+          .subList(firstIndex, entries.size())
+          .sort(
+              Comparator.comparing(Entry::asOf, Comparator.nullsFirst(Comparator.naturalOrder()))
+                  .thenComparing(entry -> !entry.isSuperseded()));
     }
     return entries.reversed();
   }
 
   private static Action classifyVersion(VersionRecord record) {
+    if (EventTimeState.isReplacement(record)) {
+      return Action.REPLACE;
+    }
     if (record.isReconstructed() || !VersionKind.OVERWRITE.matchesRecord(record)) {
       return Action.UNKNOWN;
     }

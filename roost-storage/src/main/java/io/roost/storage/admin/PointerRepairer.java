@@ -27,6 +27,7 @@ import io.roost.storage.evidence.PointerVerifier.Scope;
 import io.roost.storage.evidence.SegmentListing;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.CatalogEntry;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -177,9 +178,7 @@ public final class PointerRepairer {
               .withStartVersion(repaired.getVersion())
               .withAllowEmpty(true),
           load ->
-              load.publishIds(
-                  load.readBase(),
-                  Map.of(VersionKind.ROLLBACK_NOTE, "0"),
+              load.republishBase(
                   Map.of(COPY_NOTE, requireNonNull(load.getBaseData()).getObjectKey())));
       return publisher.readPointer(segment);
     }
@@ -313,7 +312,7 @@ public final class PointerRepairer {
           store,
           Math.max(damaged.getVersion(), listing.getMaxVersion()) - Pointer.MAX_HISTORY_LENGTH);
       long epoch = Math.max(Math.max(settings.epoch(), damaged.epoch()), listing.getMaxEpoch()) + 1;
-      RebuiltHistory rebuilt = rebuildHistory(damaged, settings.gaps(), listing, epoch);
+      RebuiltHistory rebuilt = rebuildHistory(damaged, settings, listing, epoch);
       List<VersionRecord> history = rebuilt.shortHistory();
       if (copy.isEmpty()) {
         writeObject(settingsKey, settings.encode());
@@ -333,14 +332,14 @@ public final class PointerRepairer {
 
     /** Gives every used version number a record, and returns the new pointer's short history. */
     private RebuiltHistory rebuildHistory(
-        Pointer damaged, VersionGaps knownGaps, SegmentListing listing, long epoch) {
+        Pointer damaged, PointerSettings settings, SegmentListing listing, long epoch) {
       NavigableSet<Long> versions = metadata.listArchivedVersions(segment);
       NavigableSet<Long> usedVersions = new TreeSet<>(versions);
       usedVersions.add(listing.markedVersion());
       usedVersions.add(announced.isUnknown() ? 0 : announced.version());
       listing.objects().forEach(key -> usedVersions.add(key.version()));
       damaged.history().forEach(record -> usedVersions.add(record.version()));
-      VersionGaps gaps = extendInferredGaps(knownGaps.withInferredGaps(usedVersions));
+      VersionGaps gaps = extendInferredGaps(settings.gaps().withInferredGaps(usedVersions));
       versions.removeIf(gaps::containsVersion);
       long archivedVersion = versions.isEmpty() ? 0 : versions.getLast();
       Map<Long, VersionRecord> archived = new TreeMap<>();
@@ -407,6 +406,10 @@ public final class PointerRepairer {
         notes.put(GAP_NOTE, Long.toString(keptVersion));
       }
       nextGaps = nextGaps.withFloor(lastVersion, floor);
+      findSourceRecord(content)
+          .flatMap(
+              source -> EventTimeState.formatCopyNote(source, settings.revisedPolicy().policy()))
+          .ifPresent(note -> notes.put(EventTimeState.NOTE, note));
       return new RebuiltHistory(
           Outcome.REPUBLISHED,
           nextGaps,
@@ -501,7 +504,9 @@ public final class PointerRepairer {
         notes.put(COPY_NOTE, source.getObjectKey());
       }
       if (objectKey != null) {
-        notes.put(VersionKind.ROLLBACK_NOTE, Long.toString(findParentVersion(source)));
+        notes.put(
+            VersionKind.ROLLBACK_NOTE,
+            Long.toString(findSourceRecord(source).map(VersionRecord::version).orElse(0L)));
       }
       return new VersionRecord(
           segment,
@@ -514,16 +519,13 @@ public final class PointerRepairer {
     }
 
     /**
-     * Returns the version whose loads {@code source} is known to contain. It is 0 for a tombstone,
-     * and for an object that no record names, which may be a losing upload or follow a rollback.
+     * Returns the version whose loads {@code source} is known to contain. A tombstone has none, nor
+     * has an object that no record names, which may be a losing upload or follow a rollback.
      */
-    private long findParentVersion(@Nullable SegmentVersion source) {
+    private Optional<VersionRecord> findSourceRecord(@Nullable SegmentVersion source) {
       return source == null
-          ? 0
-          : findIntactRecord(source.version())
-              .filter(record -> source.equals(record.data()))
-              .map(VersionRecord::version)
-              .orElse(0L);
+          ? Optional.empty()
+          : findIntactRecord(source.version()).filter(record -> source.equals(record.data()));
     }
 
     private Optional<VersionRecord> findIntactRecord(long version) {

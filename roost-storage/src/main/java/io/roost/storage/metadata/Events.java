@@ -25,15 +25,17 @@ public final class Events {
 
   private final long[] stamps;
 
+  /** Tests one event. */
+  public interface Filter {
+    boolean acceptsEvent(int id, long stamp);
+  }
+
   private Events(int[] ids, long[] stamps) {
     this.ids = ids;
     this.stamps = stamps;
   }
 
-  /**
-   * Keeps the latest addition and the latest removal of each of the {@code ids}. A removal that
-   * does not {@linkplain EventTimeState#allowsEvent count} must not supersede the addition.
-   */
+  /** Keeps the latest addition and the latest removal of each of the {@code ids}. */
   public static Events of(int[] ids, long[] stamps) {
     long[] order =
         IntStream.range(0, ids.length)
@@ -99,6 +101,10 @@ public final class Events {
     return Arrays.stream(stamps);
   }
 
+  public Events selectEvents(Filter filter) {
+    return selectIndexes(index -> filter.acceptsEvent(ids[index], stamps[index]));
+  }
+
   public Events selectStamps(LongPredicate filter) {
     return selectIndexes(index -> filter.test(stamps[index]));
   }
@@ -118,6 +124,9 @@ public final class Events {
 
   private Events selectIndexes(IntPredicate filter) {
     int[] indexes = IntStream.range(0, ids.length).filter(filter).toArray();
+    if (indexes.length == ids.length) {
+      return this;
+    }
     return new Events(
         Arrays.stream(indexes).map(index -> ids[index]).toArray(),
         Arrays.stream(indexes).mapToLong(index -> stamps[index]).toArray());

@@ -75,10 +75,14 @@ public final class HistoryLinks {
                   VersionKind.ADDITION,
                   VersionKind.ALLOWED_REMOVALS)
               .orElse(null);
-      if (record != null && VersionKind.ADDITION.matchesRecord(record)) {
+      if (record == null) {
+        return 0;
+      }
+      if (VersionKind.ADDITION.matchesRecord(record) && !EventTimeState.isReplacement(record)) {
         return record.version();
       }
-      if (record == null || !isUndone(pointer, record.version())) {
+      if (VersionKind.ALLOWED_REMOVALS.matchesRecord(record)
+          && !isUndone(pointer, record.version())) {
         return 0;
       }
       lastVersion = record.version() - 1;

@@ -139,7 +139,7 @@ public final class IdIndex {
   }
 
   /** Returns an upper bound of the ids that are stored for {@code record}. */
-  private static long countIds(VersionRecord record) {
+  public static long countIds(VersionRecord record) {
     return ID_COUNT
         .matcher(
             record.notes().getOrDefault(VersionKind.UPDATE_NOTE, "")
@@ -155,6 +155,7 @@ public final class IdIndex {
           record,
           Optional.of(record)
               .filter(_ -> !VersionKind.OVERWRITE.matchesRecord(record))
+              .filter(_ -> !EventTimeState.isReplacement(record))
               .map(update -> UpdateIds.readIds(metadata, update))
               .filter(ids -> ids.added().isPresent() && ids.removed().isPresent()));
     } catch (RoostException failure) {

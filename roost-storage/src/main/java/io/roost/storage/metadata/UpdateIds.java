@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -63,6 +64,27 @@ public record UpdateIds(
                         streamStamps(timed, removedIds.orElseThrow(), false))
                     .toArray());
     return new UpdateIds(addedIds, removedIds, stamps, loads);
+  }
+
+  /** Lists the distinct events of a request, of which an id may have several of each action. */
+  public static UpdateIds ofEvents(int[] ids, long[] stamps) {
+    record Event(int id, long stamp) {}
+    List<Event> events =
+        IntStream.range(0, ids.length)
+            .mapToObj(index -> new Event(ids[index], stamps[index]))
+            .distinct()
+            .sorted(
+                Comparator.<Event, Boolean>comparing(event -> !Events.isAddition(event.stamp))
+                    .thenComparing(Event::id, Integer::compareUnsigned))
+            .toList();
+    int addedCount =
+        (int) events.stream().mapToLong(Event::stamp).filter(Events::isAddition).count();
+    int[] sortedIds = events.stream().mapToInt(Event::id).toArray();
+    return new UpdateIds(
+        Optional.of(Arrays.copyOf(sortedIds, addedCount)),
+        Optional.of(Arrays.copyOfRange(sortedIds, addedCount, sortedIds.length)),
+        Optional.of(events.stream().mapToLong(Event::stamp).toArray()),
+        List.of());
   }
 
   private static Optional<int[]> listIfKept(IdSet ids) {
@@ -145,19 +167,14 @@ public record UpdateIds(
         : loads.stream().flatMapToInt(load -> load.ids.streamIds());
   }
 
-  /**
-   * Returns the stamp of the addition or removal of {@code id}, which is 0 without event times, or
-   * null if there is no such change.
-   */
-  public @Nullable Long findStamp(int id, boolean isAddition) {
+  /** Returns the stamps of the additions or removals of {@code id}. Without event times it is 0. */
+  public List<Long> listStamps(int id, boolean isAddition) {
     int[] ids = (isAddition ? added : removed).orElseThrow();
-    for (int index = 0; index < ids.length; index++) {
-      if (ids[index] == id) {
-        int offset = isAddition ? 0 : added.orElseThrow().length;
-        return stamps.isEmpty() ? 0 : stamps.get()[offset + index];
-      }
-    }
-    return null;
+    int offset = isAddition ? 0 : added.orElseThrow().length;
+    return IntStream.range(0, ids.length)
+        .filter(index -> ids[index] == id)
+        .mapToObj(index -> stamps.isEmpty() ? 0 : stamps.get()[offset + index])
+        .toList();
   }
 
   /**

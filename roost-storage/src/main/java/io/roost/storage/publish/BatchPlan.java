@@ -1,8 +1,10 @@
 package io.roost.storage.publish;
 
+import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
@@ -44,11 +46,15 @@ final class BatchPlan {
   private final Map<Integer, Long> stamps = new HashMap<>();
 
   private final Instant now;
+  private final SegmentObject base;
+  private final EventTimeState state;
 
   /** Applies the guards. {@link PendingUpdate#refreshAbort} must have run for {@code pointer}. */
   BatchPlan(Pointer pointer, SegmentObject base, List<PendingUpdate> updates, Instant now) {
     this.pointer = pointer;
     this.now = now;
+    this.base = base;
+    this.state = EventTimeState.of(pointer, now);
     this.cardinality = base.getCardinality();
     this.namedIds =
         updates.stream()
@@ -78,14 +84,24 @@ final class BatchPlan {
     return foldAccepted()
         .withLoads(
             accepted.values().stream()
-                .map(load -> new UpdateIds.Load(load.options.source(), load.getChange().listIds()))
+                .map(load -> new UpdateIds.Load(load.options.source(), load.listNamedIds()))
                 .toList());
   }
 
   private IdUpdate foldAccepted() {
     if (pointer.policy().usesEventTime()) {
       int[] ids = stamps.keySet().stream().mapToInt(id -> id).toArray();
-      return IdUpdate.of(Events.of(ids, Arrays.stream(ids).mapToLong(this::getStamp).toArray()));
+      IdUpdate sum =
+          IdUpdate.of(Events.of(ids, Arrays.stream(ids).mapToLong(this::getStamp).toArray()));
+      // A summary that starts with a plus sign would make the version count as an addition.
+      return ids.length > 0
+          ? sum
+          : new IdUpdate(
+              sum.added(),
+              sum.removed(),
+              IdUpdate.of(null, IdSet.of()).summary(),
+              sum.events(),
+              List.of());
     }
     var fold = new UpdateFold();
     accepted
@@ -111,7 +127,7 @@ final class BatchPlan {
     }
     Events events =
         update.hasEvents()
-            ? update.getEvents().getRemaining().dropSuperseded(this::getStamp)
+            ? update.getEvents().selectApplicable(base, state).dropSuperseded(this::getStamp)
             : null;
     IdUpdate change = events == null ? update.getChange() : IdUpdate.of(events);
     int[] added = streamIds(change.added()).map(this::findIndex).toArray();

@@ -1,39 +1,55 @@
 package io.roost.storage.publish;
 
-import io.roost.protocol.Arguments;
+import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
+import io.roost.storage.SingleFlight;
+import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.EventTimeState;
-import io.roost.storage.metadata.Events;
-import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
-import io.roost.storage.metadata.UpdateIds;
-import io.roost.storage.metadata.UpdateMarker;
-import io.roost.storage.metadata.VersionKind;
-import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
+import java.lang.ref.SoftReference;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the events that one segment's versions have applied. Blocking and thread-safe.
+ * Searches the events that one segment's versions have applied. Blocking and thread-safe.
  *
  * <p>Invariant: an update records each event that nothing superseded, also one that changed no
  * membership. So an id's greatest recorded event decides its membership, unless a replacement is
  * later.
  */
 final class EventHistory {
-  private static final int PARALLELISM = 128;
-  private static final int MAX_WINDOW_LENGTH = 1024;
+  /** Updates share a pass if their lateness is in the same power of 2 to this exponent. */
+  private static final int LATENESS_CLASS_BITS = 3;
+
+  private record LateUpdate(PendingEvents events, CompletableFuture<Boolean> isSearched) {}
+
+  /** The late updates that wait for the next pass of their class. */
+  private record LateQueue(Queue<LateUpdate> updates, SingleFlight pass) {}
 
   private final SegmentPublisher publisher;
+  private final Semaphore permits;
 
-  EventHistory(SegmentPublisher publisher) {
+  /** By class, so that an update that is a minute late never waits for one that is a week late. */
+  private final Map<Integer, LateQueue> lateQueues = new ConcurrentHashMap<>();
+
+  /** Guarded by {@code this}. */
+  private SoftReference<@Nullable EventIdCollector> datedIds = new SoftReference<>(null);
+
+  /** {@code permits} come from {@link EventReader#createPermits}. */
+  EventHistory(SegmentPublisher publisher, Semaphore permits) {
     this.publisher = publisher;
+    this.permits = permits;
   }
 
   Instant getCurrentTime() {
@@ -45,15 +61,43 @@ final class EventHistory {
   }
 
   /**
-   * Searches for an update whose events are older than the short history of {@code pointer}, so
-   * that its batch need not. The others share their batch's reads.
+   * Searches for {@code events} if they are older than the short history, so that their batch need
+   * not. The others share their batch's reads.
+   *
+   * @param hint any pointer of the segment. It decides only when the search runs.
    */
-  void searchIfLate(Pointer pointer, PendingUpdate update) {
-    if (pointer.history().stream()
-        .limit(1)
-        .flatMap(record -> EventTimeState.parseNote(record).stream())
-        .anyMatch(oldest -> oldest.maxStamp() > update.getEvents().getMinStamp())) {
-      dropSuperseded(pointer, List.of(update.getEvents()));
+  void searchIfLate(Pointer hint, PendingEvents events) {
+    EventTimeState state = getState(hint);
+    long minStamp = events.getMinStamp(state);
+    EventTimeState oldest =
+        hint.history().stream().findFirst().flatMap(EventTimeState::parseNote).orElse(null);
+    if (oldest == null || (oldest.maxStamp() <= minStamp && !state.precedesUndatedIds(minStamp))) {
+      return;
+    }
+    long lateness = Math.max(0, state.maxStamp() - minStamp);
+    LateQueue queue =
+        lateQueues.computeIfAbsent(
+            Long.numberOfLeadingZeros(lateness) / LATENESS_CLASS_BITS,
+            _ -> new LateQueue(new ConcurrentLinkedQueue<>(), new SingleFlight()));
+    var update = new LateUpdate(events, new CompletableFuture<>());
+    queue.updates.add(update);
+    while (!update.isSearched.isDone()) {
+      queue.pass.runOrJoin(() -> searchQueue(queue.updates));
+    }
+    StorageEnvironment.joinFuture(update.isSearched);
+    events.checkFailure();
+  }
+
+  private void searchQueue(Queue<LateUpdate> queue) {
+    List<LateUpdate> updates = Stream.generate(queue::poll).takeWhile(Objects::nonNull).toList();
+    try {
+      if (!updates.isEmpty()) {
+        dropSuperseded(
+            publisher.readStartPointer(), updates.stream().map(LateUpdate::events).toList());
+      }
+      updates.forEach(update -> update.isSearched.complete(true));
+    } catch (RuntimeException | Error failure) {
+      updates.forEach(update -> update.isSearched.completeExceptionally(failure));
     }
   }
 
@@ -62,103 +106,66 @@ final class EventHistory {
       Pointer pointer,
       List<PendingUpdate> updates,
       BiConsumer<PendingUpdate, RoostException> onFailure) {
-    try {
-      dropSuperseded(pointer, updates.stream().map(PendingUpdate::getEvents).toList());
-    } catch (RoostException failure) {
-      if (failure instanceof StoreException) {
-        throw failure;
-      } else if (updates.size() == 1) {
-        onFailure.accept(updates.getFirst(), failure);
-      } else {
-        // A damaged version fails only the updates that are older than it.
-        updates.forEach(update -> searchUpdates(pointer, List.of(update), onFailure));
+    dropSuperseded(pointer, updates.stream().map(PendingUpdate::getEvents).toList());
+    for (PendingUpdate update : updates) {
+      RoostException failure = update.getEvents().failure;
+      if (failure != null) {
+        onFailure.accept(update, failure);
       }
     }
   }
 
   private void dropSuperseded(Pointer pointer, List<PendingEvents> pending) {
+    runSearches(pointer, pending);
     EventTimeState state = getState(pointer);
-    pending.forEach(events -> events.dropDisallowed(state));
-    forEachUpdate(
-        pointer,
-        pending.stream().mapToLong(events -> events.searchedVersion).min().orElse(Long.MAX_VALUE),
-        pending.stream().mapToLong(PendingEvents::getMinStamp).min().orElse(Long.MAX_VALUE),
-        recorded -> pending.forEach(events -> events.dropSuperseded(recorded)));
-    pending.forEach(events -> events.searchedVersion = pointer.getVersion());
+    List<PendingEvents> early =
+        pending.stream()
+            .filter(events ->
+                events.failure == null && state.precedesUndatedIds(events.getMinStamp(state)))
+            .toList();
+    try {
+      SegmentObject ids = early.isEmpty() ? null : readDatedIds(pointer);
+      early.forEach(events -> events.datedIds = ids);
+    } catch (StoreException failure) {
+      throw failure;
+    } catch (RoostException failure) {
+      early.forEach(events -> events.failure = failure);
+    }
   }
 
   /**
-   * Passes the events above {@code stamp} of each version after {@code searchedVersion} to the
-   * thread-safe {@code consumer}, in any order. It sends no request if there are none.
+   * Returns the ids that have a recorded event after the {@link EventTimeState#floorVersion}. The
+   * result is cached, so that a backfill reads each version once.
    */
-  void forEachUpdate(Pointer pointer, long searchedVersion, long stamp, Consumer<Events> consumer) {
-    long firstVersion = Math.max(searchedVersion, getState(pointer).baseVersion());
-    long version = pointer.getVersion();
-    int windowLength = Math.max(1, pointer.history().size());
-    for (boolean isComplete = false; !isComplete && version > firstVersion; ) {
-      if (windowLength == MAX_WINDOW_LENGTH) {
-        checkUpdatesKept(pointer, firstVersion, stamp);
-      }
-      long windowStart = Math.max(firstVersion, version - windowLength);
-      List<VersionRecord> updates = new ArrayList<>();
-      for (VersionRecord record : readRecords(pointer, windowStart, version).reversed().values()) {
-        if (requireState(record, stamp).maxStamp() <= stamp) {
-          isComplete = true;
-          break;
-        }
-        if (VersionKind.hasUpdateSummary(record.notes())) {
-          updates.add(record);
-        }
-      }
-      publisher.environment.forEachInParallel(
-          updates,
-          PARALLELISM,
-          record ->
-              consumer.accept(
-                  UpdateIds.readIds(publisher.metadata, record)
-                      .getEvents()
-                      .selectStamps(recorded -> recorded > stamp)));
-      version = pointer.gaps().roundDown(windowStart);
-      windowLength = Math.min(4 * windowLength, MAX_WINDOW_LENGTH);
+  synchronized SegmentObject readDatedIds(Pointer pointer) {
+    EventIdCollector collector = datedIds.get();
+    if (collector == null) {
+      collector = new EventIdCollector(0, EventTimeState::floorVersion);
+      datedIds = new SoftReference<>(collector);
     }
+    runSearches(pointer, List.of(collector));
+    return collector.buildIds();
   }
 
-  /** Fails now if a long search would end at collected ids. */
-  private void checkUpdatesKept(Pointer pointer, long searchedVersion, long stamp) {
-    long version =
-        pointer
-            .gaps()
-            .getPredecessor(
-                UpdateMarker.FIRST_KEPT.readVersion(publisher.metadata, pointer.segment()));
-    if (version > searchedVersion && version <= pointer.getVersion()) {
-      VersionRecord record = publisher.metadata.readRecordOrLost(pointer, version);
-      if (requireState(record, stamp).maxStamp() > stamp) {
-        throw UpdateIds.createExpiryError(record);
+  /** Brings each of {@code searches} up to the version of {@code pointer}, or sets its failure. */
+  void runSearches(Pointer pointer, List<? extends EventSearch> searches) {
+    EventTimeState state = getState(pointer);
+    for (EventSearch search : searches) {
+      search.failure = null;
+      long startVersion = search.getStartVersion(state);
+      // A version without an event time, or a repair, has ended the effect of the accepted events.
+      if (!Objects.equals(search.startVersion, startVersion)
+          || publisher.rules.hasRollback(pointer, search.searchedVersion)) {
+        search.restartSearch();
+        search.startVersion = startVersion;
+        search.searchedVersion = startVersion;
       }
     }
-  }
-
-  /** Reads ahead, so a damaged record fails only a search that reaches it. */
-  private NavigableMap<Long, VersionRecord> readRecords(
-      Pointer pointer, long startVersion, long lastVersion) {
-    NavigableMap<Long, VersionRecord> records = new ConcurrentSkipListMap<>();
-    publisher.environment.forEachInParallel(
-        pointer.gaps().streamVersions(startVersion, lastVersion).boxed().toList(),
-        PARALLELISM,
-        version ->
-            records.put(
-                version,
-                MetadataReader.ignoreCorruption(
-                        () -> publisher.metadata.readRecordOrLost(pointer, version))
-                    .orElseGet(() -> VersionRecord.createLost(pointer.segment(), version))));
-    return records;
-  }
-
-  private static EventTimeState requireState(VersionRecord record, long stamp) {
-    return EventTimeState.parseNote(record)
-        .orElseThrow(() ->
-            Arguments.createError(
-                "as_of %s is older than the kept updates of %s: the record of version %d is lost"
-                    .formatted(Events.getTime(stamp), record.segment(), record.version())));
+    new EventReader(publisher, permits, pointer, state, searches).readEvents();
+    // An attempt on a base before the searched version loses its compare-and-swap.
+    searches.stream()
+        .filter(search -> search.failure == null)
+        .forEach(search ->
+            search.searchedVersion = Math.max(search.searchedVersion, pointer.getVersion()));
   }
 }

@@ -153,14 +153,25 @@ public final class Load {
     return updatedSet;
   }
 
+  /** As above, less the events that {@link Publisher#checkUpdate} found superseded. */
+  public IdSet applyUpdate(PendingUpdate update) {
+    return applyUpdate(
+        update.hasEvents()
+            ? IdUpdate.of(
+                update
+                    .getEvents()
+                    .selectApplicable(readBase(), events.getState(getPointer()))
+                    .dropSuperseded(_ -> 0))
+            : update.getChange());
+  }
+
   /**
    * Returns the base version's ids with {@code timed} applied, for {@link #checkGuards}. It may
    * read the history.
    */
   public IdSet applyReplacement(TimedReplacement timed) {
     replacement = timed;
-    timed.searchHistory(events, getPointer());
-    return timed.computeIds(readBase(), events.getState(getPointer()));
+    return timed.computeIds(events, getPointer(), readBase());
   }
 
   VersionRecord publishReplacement(TimedReplacement timed) {
@@ -169,12 +180,26 @@ public final class Load {
     if (isRepeated()) {
       return repeatVersion(isRepeat);
     }
+    IdSet ids;
+    try {
+      ids = applyReplacement(timed);
+    } catch (RoostException error) {
+      if (!isRepeated()) {
+        refuseLoad(() -> describeContent(timed.input), error);
+      }
+      return repeatVersion(isRepeat);
+    }
+    EventTimeState state = events.getState(getPointer()).withReplacement(timed.stamp);
     Map<String, String> notes = new HashMap<>(timed.details);
     notes.putAll(timed.derivation);
     notes.put(
         EventTimeState.NOTE,
-        events.getState(getPointer()).withReplacement(timed.stamp).formatNote());
-    return publishVersion(applyReplacement(timed), notes, isRepeat);
+        findUpdatedSet(ids)
+            .map(updated -> updated.getUpdate().events())
+            .map(state::withEvents)
+            .orElse(state)
+            .formatNote());
+    return publishVersion(ids, notes, isRepeat);
   }
 
   /** Fails if an update would start from an empty set that the caller did not name as its base. */
@@ -258,12 +283,16 @@ public final class Load {
 
   /** A repair needs no event time. */
   private void applyGuards(IdSet ids, boolean isRepair) {
-    IdUpdate update = findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null);
+    IdUpdate update =
+        replacement == null ? findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null) : null;
     transaction.getLookup().checkReplay(update);
     var guards = new PublishGuards(getPointer(), options);
     if (replacement != null) {
       guards.checkEventTime(replacement.stamp, events.getCurrentTime());
       guards.checkNotEmpty(replacement.input.getCardinality(), false);
+      if (readBase().getCardinality() > 0) {
+        guards.checkNotEmpty(ids.getCardinality(), true);
+      }
     } else {
       if (!isRepair) {
         guards.checkEventTime(
@@ -280,6 +309,14 @@ public final class Load {
   /** Publishes {@code ids} as the base version's successor. See {@link Publisher} for outcomes. */
   public VersionRecord publishIds(IdSet ids) {
     return publishVersion(ids, Map.of(), record -> transaction.hasContent(record.data(), ids));
+  }
+
+  /** Publishes the base version's ids again without a parent, and with their event times. */
+  public VersionRecord republishBase(Map<String, String> details) {
+    Map<String, String> notes = new HashMap<>(details);
+    EventTimeState.formatCopyNote(getPointer().history().getLast(), getPolicy())
+        .ifPresent(note -> notes.put(EventTimeState.NOTE, note));
+    return publishIds(readBase(), Map.of(VersionKind.ROLLBACK_NOTE, "0"), notes);
   }
 
   /**
@@ -335,7 +372,7 @@ public final class Load {
 
   private VersionRecord publishVersion(
       IdSet ids, Map<String, String> extraNotes, Predicate<VersionRecord> hasSameContent) {
-    Map<String, String> notes = collectNotes(ids.getCardinality() == 0);
+    Map<String, String> notes = collectNotes(ids.getCardinality() == 0 && options.allowEmpty());
     findUpdatedSet(ids)
         .ifPresent(updated -> notes.put(VersionKind.UPDATE_NOTE, updated.getUpdate().summary()));
     notes.putAll(extraNotes);
@@ -370,10 +407,11 @@ public final class Load {
 
   /** Throws {@code error}, unless it is a refusal and another attempt has won. */
   private void refuseLoad(Supplier<String> content, RoostException error) {
-    // A generated load id has no other attempt, and version 0 has no policy that could change.
+    // A generated load id has no other attempt. Version 0 has no policy that could change, and only
+    // a replacement with an event time moves to a later base.
     if (!REFUSAL_CODES.contains(error.getCode())
         || options.loadId() == null
-        || getBaseVersion() == 0) {
+        || (getBaseVersion() == 0 && replacement == null)) {
       throw error;
     }
     String request = options.describeRequest(content.get());

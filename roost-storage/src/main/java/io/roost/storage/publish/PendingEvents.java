@@ -1,33 +1,47 @@
 package io.roost.storage.publish;
 
+import io.roost.bitmap.SegmentObject;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
+import org.jspecify.annotations.Nullable;
 
 /** The events of an update that no committed version is known to supersede. */
-final class PendingEvents {
-  /** The version up to which the history has been searched. Only one search runs at a time. */
-  long searchedVersion;
+final class PendingEvents extends EventSearch {
+  private final Events original;
 
   /** Guarded by {@code this}. */
   private Events remaining;
 
+  /** The result of {@link EventHistory#readDatedIds}, if a remaining event needs it. */
+  @Nullable SegmentObject datedIds;
+
   PendingEvents(Events events) {
+    original = events;
     remaining = events;
   }
 
-  synchronized Events getRemaining() {
-    return remaining;
+  /** Returns the events that count on {@code base}, whose version has been searched. */
+  synchronized Events selectApplicable(SegmentObject base, EventTimeState state) {
+    SegmentObject dated = datedIds;
+    return remaining.selectEvents((id, stamp) ->
+        state.allowsEvent(stamp)
+            && !(state.precedesUndatedIds(stamp)
+                && base.contains(id)
+                && (dated == null || !dated.contains(id))));
   }
 
-  synchronized long getMinStamp() {
-    return remaining.streamStamps().min().orElse(Long.MAX_VALUE);
+  @Override
+  synchronized void restartSearch() {
+    remaining = original;
   }
 
-  synchronized void dropDisallowed(EventTimeState state) {
-    remaining = remaining.selectStamps(state::allowsEvent);
+  @Override
+  synchronized long getMinStamp(EventTimeState state) {
+    return remaining.streamStamps().filter(state::allowsEvent).min().orElse(Long.MAX_VALUE);
   }
 
-  synchronized void dropSuperseded(Events recorded) {
+  @Override
+  synchronized void acceptEvents(Events recorded) {
     remaining = remaining.dropSuperseded(recorded::getStamp);
   }
 }

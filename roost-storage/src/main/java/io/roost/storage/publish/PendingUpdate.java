@@ -11,6 +11,7 @@ import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.TokenNames;
+import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class PendingUpdate {
 
   private @Nullable IdUpdate change;
   private @Nullable PendingEvents events;
+  private @Nullable UpdateIds namedIds;
 
   /** The events that the batch's latest plan applies. */
   @Nullable Events appliedEvents;
@@ -84,9 +86,13 @@ public final class PendingUpdate {
     return requireNonNull(appliedEvents, "the update has no event times, or is a repeat");
   }
 
-  /** Returns the change, less the events that {@link Publisher#checkUpdate} found superseded. */
-  public IdUpdate getEffectiveChange() {
-    return events == null ? getChange() : IdUpdate.of(events.getRemaining().dropSuperseded(_ -> 0));
+  /** Sets what the history lists of an update whose change omits some of its request's events. */
+  public void setNamedIds(UpdateIds ids) {
+    namedIds = ids;
+  }
+
+  UpdateIds listNamedIds() {
+    return namedIds == null ? getChange().listIds() : namedIds;
   }
 
   boolean hasEvents() {

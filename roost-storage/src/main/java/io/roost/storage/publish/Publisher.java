@@ -46,6 +46,7 @@ public final class Publisher implements AutoCloseable {
   private final VersionTimeline timeline;
   private final ObjectVerifier verifier;
   private final Semaphore scanPermits = HistoryLinks.createScanPermits();
+  private final Semaphore eventPermits = EventReader.createPermits();
 
   /** In order of last use. Guarded by {@code this}. */
   private final LinkedHashMap<String, SegmentPublisher> segments = new LinkedHashMap<>();
@@ -120,8 +121,9 @@ public final class Publisher implements AutoCloseable {
    * As {@link #setChange}, before {@link #publishReplacement}. Returns the current object, or null
    * for a new or deleted segment.
    */
-  public @Nullable SegmentVersion searchHistory(String segment, TimedReplacement replacement) {
-    return getSegment(segment).searchHistory(replacement);
+  public @Nullable SegmentVersion searchHistory(
+      String segment, TimedReplacement replacement, LoadOptions options) {
+    return getSegment(segment).searchHistory(options, replacement);
   }
 
   /**
@@ -272,12 +274,20 @@ public final class Publisher implements AutoCloseable {
     return updatePolicy(segment, readPolicy(segment).revision(), change);
   }
 
-  private synchronized SegmentPublisher getSegment(String name) {
+  synchronized SegmentPublisher getSegment(String name) {
     SegmentPublisher segment = segments.get(SegmentNames.checkName(name));
     if (segment == null) {
       segment =
           new SegmentPublisher(
-              name, store, environment, announcer, catalog, verifier, timeline, scanPermits);
+              name,
+              store,
+              environment,
+              announcer,
+              catalog,
+              verifier,
+              timeline,
+              scanPermits,
+              eventPermits);
     }
     segments.putLast(name, segment);
     if (segments.size() > MAX_CACHED_SEGMENT_COUNT) {

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the loads of one segment share within a process. Blocking and thread-safe. */
@@ -69,7 +70,8 @@ final class SegmentPublisher {
       CatalogView catalog,
       ObjectVerifier verifier,
       VersionTimeline timeline,
-      Semaphore scanPermits) {
+      Semaphore scanPermits,
+      Semaphore eventPermits) {
     this.segment = segment;
     this.store = store;
     this.environment = environment;
@@ -86,7 +88,7 @@ final class SegmentPublisher {
     this.startPointer = Pointer.createInitial(segment);
     this.rules = new RebaseRules(this);
     this.aborts = new AbortLog(this);
-    this.events = new EventHistory(this);
+    this.events = new EventHistory(this, eventPermits);
   }
 
   long getNanoTime() {
@@ -207,6 +209,20 @@ final class SegmentPublisher {
   }
 
   VersionRecord publishAfterUpdates(LoadOptions requested, Function<Load, VersionRecord> publish) {
+    return publishRebased(requested, rules::checkOnlyUpdates, publish);
+  }
+
+  /** Unless {@code options} name a base, it is repeated on any newer base but a deletion's. */
+  VersionRecord publishReplacement(LoadOptions options, TimedReplacement replacement) {
+    return publishRebased(
+        options, rules::checkNoDeletion, load -> load.publishReplacement(replacement));
+  }
+
+  /** {@code rebaseRule} fails unless a load with the given start may be built on the pointer. */
+  private VersionRecord publishRebased(
+      LoadOptions requested,
+      ObjLongConsumer<Pointer> rebaseRule,
+      Function<Load, VersionRecord> publish) {
     LoadOptions options = startLoad(requested);
     for (int lossCount = 0; ; lossCount++) {
       rules.checkLossCount(lossCount);
@@ -218,7 +234,7 @@ final class SegmentPublisher {
         if (isRebased) {
           long startVersion = Objects.requireNonNull(options.startVersion());
           RebaseRules.checkVersionExists(pointer, "start_version", startVersion);
-          rules.checkOnlyUpdates(pointer, startVersion);
+          rebaseRule.accept(pointer, startVersion);
           options.checkCaller();
         }
         try {
@@ -242,43 +258,20 @@ final class SegmentPublisher {
 
   void setChange(PendingUpdate update, IdUpdate change) {
     update.setChange(change);
-    Pointer pointer = latestPointer.get();
-    if (update.hasEvents() && pointer != null && !update.lookup.hasWon()) {
-      events.searchIfLate(pointer, update);
+    if (update.hasEvents() && !update.lookup.hasWon()) {
+      events.searchIfLate(
+          Objects.requireNonNullElseGet(latestPointer.get(), this::readStartPointer),
+          update.getEvents());
     }
   }
 
   /** Reads the later events without the lock, so that updates continue meanwhile. */
-  @Nullable SegmentVersion searchHistory(TimedReplacement replacement) {
+  @Nullable SegmentVersion searchHistory(LoadOptions options, TimedReplacement replacement) {
     Pointer pointer = readStartPointer();
-    replacement.searchHistory(events, pointer);
-    return pointer.getData();
-  }
-
-  /** Unless {@code options} name a base, it is repeated on any newer base but a deletion's. */
-  VersionRecord publishReplacement(LoadOptions options, TimedReplacement replacement) {
-    timeline.recordArrival(segment, options.resolveOrigin(getNanoTime()).arrivalNanos());
-    for (int lossCount = 0; ; lossCount++) {
-      rules.checkLossCount(lossCount);
-      try (TicketLock.Lease lease = lock.acquireLease()) {
-        VerifiedPointer observed = readPointer();
-        LoadLookup lookup = lookUpLoad(observed.getPointer(), options.loadId());
-        Long startVersion = options.startVersion();
-        if (startVersion != null && !lookup.hasWon()) {
-          RebaseRules.checkVersionExists(observed.getPointer(), "start_version", startVersion);
-          rules.checkNoDeletion(observed.getPointer(), startVersion);
-        }
-        VersionRecord record =
-            new Load(this, observed, options.withStartVersion(null), lookup)
-                .publishReplacement(replacement);
-        lease.recordResult(record);
-        return record;
-      } catch (AttemptLostException loss) {
-        if (options.baseVersion() != null) {
-          throw loss;
-        }
-      }
+    if (!lookUpLoad(pointer, options.loadId()).hasWon()) {
+      replacement.searchHistory(events, pointer);
     }
+    return pointer.getData();
   }
 
   /** Returns empty once no attempt of the load can commit, or else the version that it has won. */

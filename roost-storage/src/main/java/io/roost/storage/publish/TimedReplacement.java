@@ -1,20 +1,19 @@
 package io.roost.storage.publish;
 
 import io.roost.bitmap.IdSet;
-import io.roost.bitmap.IdSetBuilder;
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * can be applied to any base. Not thread-safe.
  */
 public final class TimedReplacement {
-  private static final String TIME_NOTE = "roost.as_of";
+  private static final String TIME_NOTE = EventTimeState.REPLACEMENT_NOTE;
   private static final String INPUT_NOTE = "roost.input";
 
   final SegmentObject input;
@@ -37,10 +36,8 @@ public final class TimedReplacement {
 
   final Map<String, String> details;
 
-  /** The ids with a later event, up to {@code searchedVersion}. They keep the base's membership. */
-  private IdSet laterIds = IdSet.of();
-
-  private long searchedVersion;
+  /** The ids with a later event. They keep the base's membership. */
+  private final EventIdCollector laterIds;
 
   /** See {@link Load#publishIds(IdSet, Map, Map)} for the notes. */
   public TimedReplacement(
@@ -48,6 +45,7 @@ public final class TimedReplacement {
     input = IdUpdate.encodeIds(ids);
     stamp = Events.createStamp(time, false);
     this.details = details;
+    laterIds = new EventIdCollector(stamp, EventTimeState::baseVersion);
     Map<String, String> notes = new HashMap<>(derivation);
     notes.put(TIME_NOTE, formatTime(time));
     if (derivation.isEmpty()) {
@@ -64,8 +62,9 @@ public final class TimedReplacement {
 
   /** Returns the event time of the replacement of {@code record}, or null if it has none. */
   public static @Nullable Instant findTime(VersionRecord record) {
-    String time = record.notes().get(TIME_NOTE);
-    return time == null || EventTimeState.parseNote(record).isEmpty() ? null : Instant.parse(time);
+    return EventTimeState.isReplacement(record)
+        ? Instant.parse(record.notes().get(TIME_NOTE))
+        : null;
   }
 
   private static String formatTime(Instant time) {
@@ -75,43 +74,53 @@ public final class TimedReplacement {
   /** Reads the events up to the version of {@code pointer} that earlier calls have not. */
   void searchHistory(EventHistory history, Pointer pointer) {
     EventTimeState state = history.getState(pointer);
-    if (!state.allowsEvent(stamp + 1)) {
-      return;
+    if (state.allowsEvent(stamp + 1)) {
+      history.runSearches(pointer, List.of(laterIds));
+      laterIds.checkFailure();
+      if (state.precedesUndatedIds(stamp)) {
+        var _ = history.readDatedIds(pointer);
+      }
     }
-    // A version without an event time has ended the effect of the events that were read before it.
-    if (state.baseVersion() >= searchedVersion) {
-      laterIds = IdSet.of();
-    }
-    var builder = new IdSetBuilder();
-    history.forEachUpdate(
-        pointer,
-        searchedVersion,
-        stamp,
-        events -> {
-          synchronized (builder) {
-            events.streamIds().forEach(builder::add);
-          }
-        });
-    try {
-      builder.addAll(laterIds);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    laterIds = builder.build();
-    searchedVersion = pointer.getVersion();
   }
 
-  /** Returns the successor of {@code base}, whose version has {@code state} and was searched. */
-  IdSet computeIds(SegmentObject base, EventTimeState state) {
+  /** Returns the successor of {@code base}, which is the version of {@code pointer}. */
+  IdSet computeIds(EventHistory history, Pointer pointer, SegmentObject base) {
+    EventTimeState state = history.getState(pointer);
     if (!state.allowsEvent(stamp + 1)) {
       return base;
     }
-    int[] ids = UpdateIds.listIds(laterIds);
-    IdSet keptIds =
-        state.allowsEvent(stamp)
-            ? IdSet.of(Arrays.stream(ids).filter(base::contains).toArray())
-            : base;
-    IdSet removedIds = IdSet.of(Arrays.stream(ids).filter(id -> !base.contains(id)).toArray());
-    return new UpdatedSet(input, IdUpdate.of(keptIds, removedIds));
+    searchHistory(history, pointer);
+    IdSet later = laterIds.buildIds();
+    // After a replacement of the same time, only the additions count.
+    boolean hasRemovals = state.allowsEvent(stamp);
+    if (state.precedesUndatedIds(stamp)) {
+      IdSet dated = hasRemovals ? history.readDatedIds(pointer) : IdSet.of();
+      IdSet removable = IdSets.subtractIds(dated, later, input);
+      IdSet removed = IdSets.subtractIds(removable, IdSets.subtractIds(removable, base));
+      return new UpdatedSet(
+          base, createUpdate(IdSets.subtractIds(input, base, later), removed, state));
+    }
+    IdSet removed = IdUpdate.encodeIds(IdSets.subtractIds(later, base));
+    IdSet kept = hasRemovals ? IdSets.subtractIds(later, removed) : base;
+    return new UpdatedSet(input, IdUpdate.of(kept, removed));
+  }
+
+  /**
+   * A replacement that precedes the undated ids must record its ids: see {@link EventTimeState}.
+   */
+  private IdUpdate createUpdate(IdSet added, IdSet removed, EventTimeState state) {
+    long changeCount = added.getCardinality() + removed.getCardinality();
+    if (changeCount > UpdateIds.MAX_ID_COUNT) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "as_of %s precedes version %d, which has ids without an event time, so the replacement may change %d ids, not %d; publish an export whose as_of is after %s"
+              .formatted(
+                  Events.getTime(stamp),
+                  state.baseVersion(),
+                  UpdateIds.MAX_ID_COUNT,
+                  changeCount,
+                  Events.getTime(state.removalFloor())));
+    }
+    return IdUpdate.of(added, removed, Events.getTime(stamp));
   }
 }

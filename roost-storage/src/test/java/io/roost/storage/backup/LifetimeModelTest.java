@@ -15,6 +15,7 @@ import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
@@ -72,15 +73,11 @@ class LifetimeModelTest extends BackupFixture {
    * The state after a version.
    *
    * @param ids null for a tombstone
-   * @param stamps by id, its greatest stamp since the last version without an event time
-   * @param removalFloor the stamp up to which no removal counts
+   * @param stamps by id, its greatest stamp since the last version without an event time, whose ids
+   *     count as added at its publication
    */
   private record State(
-      Set<Integer> ids,
-      Map<Integer, Long> stamps,
-      long removalFloor,
-      Instant publishedAt,
-      List<Change> changes) {}
+      Set<Integer> ids, Map<Integer, Long> stamps, Instant publishedAt, List<Change> changes) {}
 
   private static final class KillError extends Error {
     private static final long serialVersionUID = 1;
@@ -263,7 +260,13 @@ class LifetimeModelTest extends BackupFixture {
     var result = new PointerRepairer(current, environment).repairPointer(SEGMENT, null);
     VersionRecord last = result.pointer().history().getLast();
     if (last.version() != states.lastKey()) {
-      recordOverwrite(last, last.isDeleted() ? Action.DELETE : Action.REPLACE, getState().ids());
+      State source = getState();
+      recordOverwrite(last, last.isDeleted() ? Action.DELETE : Action.REPLACE, source.ids());
+      if (readPointer().policy().usesEventTime() || last.notes().containsKey(EventTimeState.NOTE)) {
+        states.put(
+            last.version(),
+            new State(source.ids(), source.stamps(), last.publishedAt(), getState().changes()));
+      }
     }
   }
 
@@ -317,11 +320,19 @@ class LifetimeModelTest extends BackupFixture {
   }
 
   private void recordOverwrite(VersionRecord record, Action action, Set<Integer> ids) {
-    long removalFloor =
-        ids == null || ids.isEmpty() ? 0 : Events.createStamp(record.publishedAt(), false);
+
     List<Change> changes = List.of(new Change(record.version(), null, action, record.loadId()));
     states.put(
-        record.version(), new State(ids, Map.of(), removalFloor, record.publishedAt(), changes));
+        record.version(),
+        new State(
+            ids, createUndatedStamps(ids, record.publishedAt()), record.publishedAt(), changes));
+  }
+
+  private static Map<Integer, Long> createUndatedStamps(Set<Integer> ids, Instant publishedAt) {
+    return ids == null
+        ? Map.of()
+        : ids.stream()
+            .collect(Collectors.toMap(id -> id, _ -> Events.createStamp(publishedAt, true)));
   }
 
   private State createSuccessor(VersionRecord record) {
@@ -330,7 +341,6 @@ class LifetimeModelTest extends BackupFixture {
         new State(
             new TreeSet<>(base.ids() == null ? Set.of() : base.ids()),
             new HashMap<>(base.stamps()),
-            base.removalFloor(),
             record.publishedAt(),
             new ArrayList<>());
     states.put(record.version(), state);
@@ -338,9 +348,7 @@ class LifetimeModelTest extends BackupFixture {
   }
 
   private static void applyChange(State state, int id, boolean isAddition, long stamp) {
-    if (stamp != 0
-        && (stamp < state.stamps().getOrDefault(id, 0L)
-            || (!isAddition && stamp <= state.removalFloor()))) {
+    if (stamp != 0 && stamp < state.stamps().getOrDefault(id, 0L)) {
       return;
     }
     state.stamps().put(id, stamp);
@@ -376,10 +384,14 @@ class LifetimeModelTest extends BackupFixture {
         .forEach(update -> recordUpdate(update, records.get(update)));
     if (!isTimed && !records.isEmpty()) {
       State state = getState();
-      long floor = state.ids().isEmpty() ? 0 : Events.createStamp(state.publishedAt(), false);
+
       states.put(
           states.lastKey(),
-          new State(state.ids(), Map.of(), floor, state.publishedAt(), state.changes()));
+          new State(
+              state.ids(),
+              createUndatedStamps(state.ids(), state.publishedAt()),
+              state.publishedAt(),
+              state.changes()));
     }
   }
 

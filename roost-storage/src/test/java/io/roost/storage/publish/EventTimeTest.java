@@ -1,16 +1,24 @@
 package io.roost.storage.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.ErrorCode;
+import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectLoader;
+import io.roost.storage.ObjectUploader;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.admin.PointerRepairer;
+import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,10 +61,13 @@ class EventTimeTest extends StorageFixture {
         deliverBatch(
             random.nextBoolean() ? publisher : new Publisher(store, environment), segment, batch);
         batch.forEach(delivery -> events.addAll(delivery.events()));
+        if (seed % 5 == 0 && random.nextInt(6) == 0) {
+          republishByRepair(segment);
+        }
 
         List<Event> counted = new ArrayList<>(events);
         if (hasUntimedIds) {
-          counted.removeIf(event -> !event.isAddition() && event.second() <= offset);
+
           counted.addAll(List.of(new Event(1, true, offset), new Event(-1, true, offset)));
         }
         assertThat(readIds(segment))
@@ -176,11 +188,191 @@ class EventTimeTest extends StorageFixture {
     createSegment("list");
     publishEvent(publisher, new Event(2, true, 40));
     TimedReplacement export = createExport(30, 2, 3);
-    publisher.searchHistory("list", export);
+    publisher.searchHistory("list", export, EXPORT_OPTIONS);
     publisher.deleteSegment("list", LoadOptions.DEFAULT);
 
     publisher.publishReplacement("list", export, EXPORT_OPTIONS);
     assertContent("list", 2, 3);
+  }
+
+  @Test
+  void anUndatedVersionProtectsOnlyItsOwnIds() {
+    createSegment("list", 1);
+    publishEvent(publisher, new Event(1, true, 10));
+    publishEvent(publisher, new Event(7, true, 10));
+    publishExport(publisher, EXPORT_OPTIONS, 15, 7, 8, 9);
+    IntStream.of(1, 7, 8).forEach(id -> publishEvent(publisher, new Event(id, false, 20)));
+    assertContent("list", 1, 9);
+  }
+
+  @Test
+  void aBackfillBeforeAnUndatedVersionReadsEachVersionOnce() {
+    createSegment("list", 1);
+    int readCount =
+        countHistoryReads(cold ->
+            IntStream.range(0, 100).forEach(i -> publishEvent(cold, new Event(i, true, i))));
+    assertThat(readCount).isLessThan(1000);
+  }
+
+  @Test
+  void anExportBeforeAnUndatedVersionIsNoAdditionAndHasALimit() {
+    createSegment("list", 1);
+    publishExport(publisher, OPTIONS, 10, 2);
+    publishExport(publisher, OPTIONS, 20, 3);
+    int[] ids = IntStream.range(4, 4 + UpdateIds.MAX_ID_COUNT).toArray();
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, OPTIONS, 30, ids));
+    assertContent("list", 1, 3);
+  }
+
+  /** Release 0.6.0 recorded the additions of undated ids too. */
+  @Test
+  void theMembersOfAVersionOfAnEarlierReleaseStayProtected() {
+    VersionRecord undated = createSegment("list", 1);
+    Events addition = Events.of(new int[] {1}, new long[] {Events.createStamp(start, true)});
+    String note =
+        "1 %d 0 %d"
+            .formatted(addition.getStamp(1), Events.createStamp(undated.publishedAt(), false));
+    SegmentPublisher segment = publisher.getSegment("list");
+    new PointerTransaction(segment, segment.readPointer(), OPTIONS, LoadLookup.createUnused("old"))
+        .publishVersion(
+            new UpdatedSet(SegmentObject.encode(IdSet.of(1)), IdUpdate.of(addition)),
+            Map.of(EventTimeState.NOTE, note, VersionKind.UPDATE_NOTE, "+1:00000000"),
+            () -> {},
+            _ -> true);
+
+    publishEvent(publisher, new Event(2, true, 10));
+    IntStream.of(1, 2).forEach(id -> publishEvent(publisher, new Event(id, false, 20)));
+    assertContent("list", 1);
+  }
+
+  @Test
+  void aRepairThatLosesNothingKeepsTheEvents() {
+    createSegment("list");
+    IntStream.of(1, 7, 8).forEach(id -> publishEvent(publisher, new Event(id, true, 10)));
+    publishEvent(publisher, new Event(7, false, 20));
+    republishByRepair("list");
+
+    publishEvent(publisher, new Event(7, true, 10));
+    publishEvent(publisher, new Event(8, false, 30));
+    assertContent("list", 1);
+  }
+
+  @Test
+  void aRepairWithAnEarlierObjectKeepsOnlyItsEvents() {
+    createSegment("list");
+    publishEvent(publisher, new Event(1, true, 10));
+    publishEvent(publisher, new Event(7, false, 20));
+    String keptKey = metadata.readPointer("list").pointer().getData().getObjectKey();
+    publishEvent(publisher, new Event(8, false, 30));
+    PendingUpdate pending = beginEvents(publisher, "list", List.of(new Event(8, true, 25)));
+    publisher.checkUpdate(pending);
+    store.delete(Pointer.getKey("list"));
+    new PointerRepairer(store, environment).repairPointer("list", keptKey);
+
+    publisher.createBatch(pending).publishUpdates(() -> {});
+    publishEvent(publisher, new Event(7, true, 15));
+    publishEvent(publisher, new Event(1, false, 15));
+    assertContent("list", 8);
+  }
+
+  @Test
+  void aSlowPointerReadFromBeforeADeletionDropsNoEvent() {
+    createSegment("list");
+    IntStream.range(0, 10).forEach(i -> publishEvent(publisher, new Event(7, false, 20 + i)));
+    var slow = new AtomicReference<Publisher>();
+    var update = new AtomicReference<PendingUpdate>();
+    slow.set(
+        new Publisher(
+            interceptOnce(
+                Operation.GET,
+                Pointer.PREFIX,
+                request -> {
+                  Object stalePointer = request.get();
+                  publisher.deleteSegment("list", LoadOptions.DEFAULT);
+                  publishExport(publisher, EXPORT_OPTIONS, 1);
+                  update.set(
+                      slow.get()
+                          .beginUpdate(
+                              "list", OPTIONS.withStartVersion(publisher.readVersion("list"))));
+                  return stalePointer;
+                }),
+            environment));
+    slow.get().readVersion("list");
+
+    slow.get().setChange(update.get(), IdUpdate.of(IdSet.of(7), null, start.plusSeconds(10)));
+    slow.get().createBatch(update.get()).publishUpdates(() -> {});
+    update.get().awaitResult();
+    assertContent("list", 7);
+  }
+
+  @Test
+  void aRefusalOnANewSegmentIsFinal() {
+    LoadOptions options = EXPORT_OPTIONS.withLoadId("export");
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, options, 10, 1));
+    createSegment("list");
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, options, 10, 1));
+    assertContent("list");
+  }
+
+  @Test
+  void aConflictWithBaseZeroIsFinal() {
+    createSegment("list");
+    LoadOptions options = EXPORT_OPTIONS.withLoadId("export").withBaseVersion(0L);
+    assertFails(ErrorCode.CONFLICT, () -> publishExport(publisher, options, 10, 1));
+    publisher.deleteSegment("list", LoadOptions.DEFAULT);
+    time.sleep(Duration.ofMinutes(1));
+    assertFails(ErrorCode.CONFLICT, () -> publishExport(publisher, options, 10, 1));
+  }
+
+  @Test
+  void aSupersededRemovalIsNoAddition() {
+    createSegment("list");
+    publishExport(publisher, OPTIONS, 20, 1, 2, 3);
+    publishEvent(publisher, new Event(9, false, 10));
+    publishExport(publisher, OPTIONS, 30, 1, 2);
+    assertContent("list", 1, 2);
+  }
+
+  @Test
+  void aRepeatedExportNeedsNoLaterUpdate() {
+    createSegment("list");
+    LoadOptions options = EXPORT_OPTIONS.withLoadId("export");
+    VersionRecord record = publishExport(publisher, options, 30, 3);
+    publishEvent(publisher, new Event(2, true, 40));
+    listKeys("history/list/updates/").forEach(store::delete);
+    assertThat(publishExport(publisher, options, 30, 3)).isEqualTo(record);
+  }
+
+  @Test
+  void anExportEmptiesASegmentOnlyWithAllowEmpty() {
+    createSegment("list");
+    publishExport(publisher, EXPORT_OPTIONS, 10, 1, 7);
+    publishEvent(publisher, new Event(7, false, 30));
+    LoadOptions guarded = EXPORT_OPTIONS.withAllowEmpty(false);
+    assertFails(ErrorCode.GUARD_REFUSED, () -> publishExport(publisher, guarded, 20, 7));
+    assertThat(publishExport(publisher, EXPORT_OPTIONS, 20, 7).notes()).containsKey("allow_empty");
+    assertThat(publishExport(publisher, guarded, 25, 7).notes()).doesNotContainKey("allow_empty");
+  }
+
+  /** The same requests are right if the export did hold every event up to its time. */
+  @Test
+  void expectedFailureAnExportWithAnOverstatedTimeKeepsALaterEvent() {
+    createSegment("list");
+    publishEvent(publisher, new Event(7, true, 20));
+    // The export's source was complete up to second 10.
+    publishExport(publisher, EXPORT_OPTIONS, 30, 1);
+    assertThatThrownBy(() -> assertContent("list", 1, 7)).isInstanceOf(AssertionError.class);
+  }
+
+  /** Loses the pointer after an upload that never committed. */
+  private void republishByRepair(String segment) {
+    Pointer pointer = metadata.readPointer(segment).pointer();
+    var key = new ObjectKey(segment, pointer.getNextVersion(), pointer.epoch(), 1);
+    ObjectUploader.uploadObject(store, environment.createRetrier(), key, IdSet.of(5));
+    store.delete(Pointer.getKey(segment));
+    time.sleep(Duration.ofSeconds(5));
+    assertThat(new PointerRepairer(store, environment).repairPointer(segment, null).outcome())
+        .isEqualTo(PointerRepairer.Outcome.REPUBLISHED);
   }
 
   private static List<Delivery> generateDeliveries(Random random, int offset) {
@@ -287,7 +479,7 @@ class EventTimeTest extends StorageFixture {
   private VersionRecord publishExport(
       Publisher target, LoadOptions options, int second, int... ids) {
     TimedReplacement export = createExport(second, ids);
-    target.searchHistory("list", export);
+    target.searchHistory("list", export, options);
     return target.publishReplacement("list", export, options);
   }
 

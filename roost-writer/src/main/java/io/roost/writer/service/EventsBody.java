@@ -17,8 +17,8 @@ final class EventsBody {
 
   private static final Set<String> FIELD_NAMES = Set.of("id", "action", "as_of");
 
-  private final int[] ids;
-  private final long[] stamps;
+  final int[] ids;
+  final long[] stamps;
 
   EventsBody(JsonNode body) {
     JsonNode events = body.path("events");
@@ -50,10 +50,6 @@ final class EventsBody {
 
   boolean hasRemoval() {
     return !Arrays.stream(stamps).allMatch(Events::isAddition);
-  }
-
-  Events getEvents() {
-    return Events.of(ids, stamps);
   }
 
   long countSuperseded(Events applied) {

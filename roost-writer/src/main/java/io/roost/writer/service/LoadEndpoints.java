@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
@@ -16,6 +17,7 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadDroppedException;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
+import io.roost.storage.publish.OutcomeUnknownException;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.IdSource;
@@ -140,7 +142,13 @@ final class LoadEndpoints {
         resolved -> {
           LoadRequest load =
               QueryLoad.createRequest(
-                  store, publisher, request.segment(), query, resolved, rowCount);
+                  store,
+                  publisher,
+                  request.segment(),
+                  query,
+                  QueryLoad.resolveLoadId(
+                      publisher, request.segment(), query, request.getAsOf(), resolved),
+                  rowCount);
           if (!lastSeen.isEmpty() && !(load.change() instanceof SegmentChange.Repeat)) {
             QueryLoad.checkConstraints(store, Expression.parse(lastSeen));
           }
@@ -155,9 +163,11 @@ final class LoadEndpoints {
     LoadOptions options = parseOptions(request, false).withAllowEmpty(true);
     long startNanos = System.nanoTime();
     SegmentLoader.EventResult result =
-        loader.publishEvents(request.segment(), body.getEvents(), options);
+        runUnidentified(
+            () -> loader.publishEvents(request.segment(), body.ids, body.stamps, options));
     Map<String, @Nullable Object> fields = reportVersion(request, result.record(), startNanos);
     fields.put("superseded_count", request.discloseCount(body.countSuperseded(result.applied())));
+
     return fields;
   }
 
@@ -186,7 +196,25 @@ final class LoadEndpoints {
       String query,
       LoadOptions options,
       Function<LoadOptions, Map<String, ?>> load) {
-    return refusals.runLoad(request, query, Preconditions.resolveLoadId(request, options), load);
+    LoadOptions resolved = Preconditions.resolveLoadId(request, options);
+    Supplier<Map<String, ?>> run = () -> refusals.runLoad(request, query, resolved, load);
+    return resolved.loadId() == null ? runUnidentified(run) : run.get();
+  }
+
+  /**
+   * Runs a dated load whose copies share no load id. An unknown outcome offers none, because its
+   * cancellation would not stop a forwarded or resent copy.
+   */
+  private static <T> T runUnidentified(Supplier<T> load) {
+    try {
+      return load.get();
+    } catch (OutcomeUnknownException unknown) {
+      throw new RoostException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the outcome of the load is unknown; repeat the request, which has no load_id to cancel (%s)"
+              .formatted(Objects.requireNonNull(unknown.getCause()).getMessage()),
+          unknown);
+    }
   }
 
   /** With {@code isDroppedAfterClose}, a load without a base ends if its caller disconnects. */

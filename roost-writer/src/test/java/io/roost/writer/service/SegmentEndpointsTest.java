@@ -384,6 +384,62 @@ class SegmentEndpointsTest {
         .isEqualTo("invalid_argument");
   }
 
+  @Test
+  void aResentDatedFreezeIsOneLoadUntilADeletion() {
+    createEventTimeSegment();
+    String freeze = "POST e/freeze?as_of=2020-01-01T00:00:00Z";
+    String query = "{\"q\": \"a\"}";
+    JsonNode original = sendRequest(freeze, query);
+    publisher.publishSegment("a", IdSet.of(10, 11, 12));
+    assertThat(sendRequest(freeze, query)).isEqualTo(original);
+
+    sendRequest("DELETE e?start_version=2", "");
+    assertThat(sendRequest(freeze, query).path("cardinality").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aRepeatedDatedFreezePassesItsRowCountAfterALaterEvent() {
+    createEventTimeSegment();
+    publisher.publishSegment("a", IdSet.of(1, 2, 3));
+    sendRequest("PUT e?mode=add&as_of=2020-01-02T00:00:00Z", "7");
+    String freeze = "POST e/freeze?load_id=f&expect_rows=3&as_of=2020-01-01T00:00:00Z";
+    String query = "{\"q\": \"a\"}";
+    JsonNode original = sendRequest(freeze, query);
+    assertThat(original.path("cardinality").asInt()).isEqualTo(4);
+    assertThat(sendRequest(freeze, query)).isEqualTo(original);
+    assertThat(sendRequest(freeze + "&dry_run=true", query).path("cardinality").asInt())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void theHistoryOfAnIdListsEveryEventOfARequest() {
+    createEventTimeSegment();
+    sendRequest(
+        "POST e/events",
+        """
+        {"events": [
+          {"id": 7, "action": "add", "as_of": "2020-01-03T00:00:00Z"},
+          {"id": 7, "action": "add", "as_of": "2020-01-01T00:00:00Z"},
+          {"id": 4294967295, "action": "add", "as_of": "2020-01-01T00:00:00Z"},
+          {"id": 7, "action": "remove", "as_of": "2020-01-02T00:00:00Z"}]}
+        """);
+    assertThat(
+            sendRequest("GET e/history?id=7", "")
+                .path("history")
+                .valueStream()
+                .limit(3)
+                .map(entry ->
+                    String.join(
+                        " ",
+                        entry.path("action").asString(),
+                        entry.path("as_of").asString(),
+                        entry.path("superseded").asString())))
+        .containsExactly(
+            "add 2020-01-03T00:00:00Z false",
+            "remove 2020-01-02T00:00:00Z true",
+            "add 2020-01-01T00:00:00Z true");
+  }
+
   private void createEventTimeSegment() {
     sendRequest("PUT e?allow_empty=true", "");
     assertThat(

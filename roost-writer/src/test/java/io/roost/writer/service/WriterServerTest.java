@@ -228,6 +228,23 @@ class WriterServerTest {
         .contains("\"version\":1");
   }
 
+  /** A forwarded or resent copy has another generated id, which a cancellation would not stop. */
+  @Test
+  void theUnknownOutcomeOfADatedLoadOffersOnlyTheCallersLoadId() throws IOException {
+    putSegment("a?allow_empty=true", "");
+    try (var publisher = new Publisher(backend)) {
+      publisher.updatePolicy("a", policy -> policy.withChanges(null, null, true, null, null));
+    }
+    String target = "a?mode=add&as_of=2020-01-01T00:00:00Z";
+    isFailingKey = key -> key.startsWith("catalog/") && readVersion() == 2;
+    assertThat(putSegment(target, "1"))
+        .contains("outcome_unknown")
+        .doesNotContain("\"load_id\"", "with load id");
+    isFailingKey = key -> key.startsWith("catalog/") && readVersion() == 3;
+    assertThat(putSegment(target + "&load_id=x", "2"))
+        .contains("outcome_unknown", "\"load_id\":\"x\"");
+  }
+
   @Test
   void anOutageFailsReadinessAndTheCollectorRepairsTheCatalog() throws Exception {
     putSegment("a", "1");
