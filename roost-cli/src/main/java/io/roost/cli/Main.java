@@ -23,6 +23,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -133,11 +135,26 @@ public final class Main {
     }
     return commandLine
         .registerConverter(HostPort.class, Main::parseAddress)
+        .setExecutionStrategy(Main::executeDecodedCommand)
         .setExpandAtFiles(false)
         .setAllowSubcommandsAsOptionParameters(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::reportUsageError)
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  /** The JVM decodes invalid bytes as U+FFFD, which would make different load ids equal. */
+  private static int executeDecodedCommand(ParseResult result) {
+    List<String> arguments = result.originalArgs();
+    for (int index = 0; index < arguments.size(); index++) {
+      if (arguments.get(index).indexOf('\uFFFD') >= 0) {
+        throw new ParameterException(
+            result.asCommandLineList().getLast(),
+            "argument %d is not valid %s; pass UTF-8, with a locale such as LC_ALL=C.UTF-8"
+                .formatted(index + 1, System.getProperty("native.encoding")));
+      }
+    }
+    return new RunLast().execute(result);
   }
 
   private static void addSubcommands(CommandLine commandLine, Predicate<String> nameFilter) {

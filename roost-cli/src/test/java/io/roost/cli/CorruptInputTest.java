@@ -93,7 +93,7 @@ class CorruptInputTest {
     try (TestStore server = TestStore.start(directory)) {
       StoreLocation location = StoreLocation.parse("s3://exports", server.getEndpoint().toString());
       try (ObjectStore store = location.open();
-          var resolver = new InputResolver(location)) {
+          var resolver = new InputResolver(location, /* checksJobs= */ true)) {
         store.put("a.txt", "11\n".getBytes(UTF_8), WriteCondition.NONE);
         List<Input> inputs = List.of(resolver.resolveInput("s3://exports/a.txt"));
         assertThat(InputReader.readInputs(inputs, InputOptions.DEFAULT, _ -> {}).rowCount())

@@ -46,6 +46,7 @@ class MainTest {
           count a --from 9 --to 3     | to must be an integer from 9
           count a --reader nowhere    | address must be HOST:PORT
           export a --output .         | --output must be a regular file
+          cancel a m\uFFFDller         | argument 3 is not valid
           count a AND b               | Quote EXPR
           dev --memory-limit 1x       | --memory-limit must be a whole number
           dev --readers 0             | --readers must be an integer from 1

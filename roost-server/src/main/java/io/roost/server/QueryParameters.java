@@ -1,9 +1,14 @@
 package io.roost.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +20,10 @@ public final class QueryParameters {
 
   public QueryParameters(String uri) {
     try {
+      // Each character then is one byte, whether it was escaped or not.
       QueryStringDecoder decoder =
-          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
-      path = decoder.path();
+          QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true).build(uri);
+      path = decodeUtf8("The path", decoder.path());
       values = decoder.parameters();
     } catch (IllegalArgumentException failure) {
       throw new RoostException(
@@ -47,7 +53,19 @@ public final class QueryParameters {
       throw Arguments.createError(
           "The parameter '" + name + "' is given " + occurrences.size() + " times");
     }
-    return occurrences == null ? null : occurrences.getFirst();
+    return occurrences == null ? null : decodeUtf8(name, occurrences.getFirst());
+  }
+
+  /** Refuses invalid bytes, since replacing them would make different load ids equal. */
+  private static String decodeUtf8(String name, String bytes) {
+    if (ByteBufUtil.utf8Bytes(bytes) == bytes.length()) {
+      return bytes;
+    }
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw Arguments.createError(name + " is not percent-encoded UTF-8");
+    }
   }
 
   public String getRequired(String name) {

@@ -48,6 +48,11 @@ final class InputFlags {
   @Option(names = "--no-totals", description = "Read a row that looks like a total as data.")
   private boolean hasNoTotals;
 
+  @Option(
+      names = "--skip-job-check",
+      description = "Accept Spark's parts without a current _SUCCESS, or from several jobs.")
+  boolean skipsJobCheck;
+
   @Option(names = "--allow-empty", description = "Accept an input or a result without ids.")
   boolean allowEmpty;
 

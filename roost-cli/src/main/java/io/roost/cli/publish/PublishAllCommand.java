@@ -13,11 +13,9 @@ import io.roost.writer.IdSource;
 import io.roost.writer.LoadRequest;
 import io.roost.writer.SegmentChange;
 import io.roost.writer.SegmentLoader;
-import io.roost.writer.input.Input;
 import io.roost.writer.input.InputFormat;
 import io.roost.writer.input.InputOptions;
 import io.roost.writer.input.InputResolver;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -192,8 +190,7 @@ final class PublishAllCommand extends LoadCommand {
     Map<String, Path> pathsBySegment = new HashMap<>();
     List<LoadRequest> requests = new ArrayList<>();
     for (Path path : paths) {
-      String fileName = path.getFileName().toString();
-      String segment = Files.isDirectory(path) ? fileName : InputFormat.getStem(path, extensions);
+      String segment = InputFormat.getStem(path, extensions);
       Path duplicate = pathsBySegment.put(segment, path);
       if (duplicate != null) {
         throw Arguments.createError(
@@ -224,20 +221,12 @@ final class PublishAllCommand extends LoadCommand {
   }
 
   /**
-   * An export that is refused as a whole, such as an unfinished one, fails only its own segment.
+   * The listing fixes the content, so it must follow the start. An export that is refused as a
+   * whole, such as an unfinished one, then fails only its own segment.
    */
-  private static IdSource createSource(Path path, InputOptions options) {
-    Input input;
-    try {
-      input = InputResolver.resolvePath(path);
-    } catch (RoostException error) {
-      return _ -> {
-        throw error;
-      };
-    }
-    input.parts().forEach(options::getFormat);
-    // The listing fixes the content, so it is repeated after the load has started.
+  private IdSource createSource(Path path, InputOptions options) {
     return listener ->
-        IdSource.of(List.of(InputResolver.resolvePath(path)), options).readIds(listener);
+        IdSource.of(List.of(InputResolver.resolvePath(path, !inputFlags.skipsJobCheck)), options)
+            .readIds(listener);
   }
 }

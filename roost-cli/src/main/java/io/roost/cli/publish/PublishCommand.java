@@ -99,7 +99,10 @@ final class PublishCommand extends LoadCommand {
               progress);
         }
       } else {
-        try (var resolver = new InputResolver(storeOptions.getLocation())) {
+        try (var resolver =
+            new InputResolver(
+                storeOptions.getLocation(),
+                !inputFlags.skipsJobCheck && expectedRowCount == null)) {
           executeLoad(loader, createFileRequest(publisher, resolver), progress);
         }
       }

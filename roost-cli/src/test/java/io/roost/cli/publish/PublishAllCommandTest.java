@@ -14,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,49 @@ class PublishAllCommandTest {
           .hasMessageContaining("1 of 2 segments failed, 1 succeeded");
     }
     assertThat(output.toString()).contains("b: conflict");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"vip.parquet, vip", "vip.eu.csv.gz, vip.eu", "vip.eu, vip.eu"})
+  void removesTheFormatExtensionOfADirectory(String name, String expectedSegment)
+      throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve(name)).resolve("a.txt"), "1\n");
+
+    runCommand(store, directory.toString(), "--json");
+    assertThat(output.toString()).contains("\"segment\":\"" + expectedSegment + "\"");
+
+    Files.writeString(directory.resolve(expectedSegment + ".txt"), "2\n");
+    assertThatThrownBy(() -> runCommand(store, directory.toString()))
+        .hasMessageContaining("both name the segment");
+  }
+
+  @Test
+  void refusesADirectoryWithAGenericExtension() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("promo.text")).resolve("a.txt"), "1\n");
+
+    assertThatThrownBy(() -> runCommand(store, directory.toString()))
+        .hasMessageContaining("the directory 'promo.text' could name the segment 'promo' or");
+  }
+
+  @Test
+  void acceptsAnUnmarkedSparkExportOnlyWithTheOption() throws IOException {
+    Path export = Files.createDirectory(directory.resolve("vip"));
+    Files.writeString(export.resolve("part-00000-" + new UUID(0, 1) + "-c000.txt"), "1\n");
+
+    assertThatThrownBy(() -> runCommand(store, directory.toString()))
+        .hasMessageContaining("1 of 1 segments failed");
+    assertThat(output.toString()).contains("pass --skip-job-check");
+    runCommand(store, directory.toString(), "--skip-job-check");
+  }
+
+  @Test
+  void aPartOfUnknownFormatFailsOnlyItsOwnSegment() throws IOException {
+    Files.writeString(directory.resolve("opted-out.txt"), "7\n");
+    Files.writeString(Files.createDirectory(directory.resolve("vip")).resolve("a.csv.tmp"), "1\n");
+
+    assertThatThrownBy(() -> runCommand(store, directory.toString()))
+        .hasMessageContaining("1 of 2 segments failed, 1 succeeded");
   }
 
   @Test

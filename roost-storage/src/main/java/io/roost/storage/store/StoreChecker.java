@@ -59,6 +59,7 @@ public final class StoreChecker {
         runCheck("the Date header agrees with modification times", this::checkClock),
         runCheck("If-None-Match is atomic", this::checkConcurrentCreation),
         runCheck("If-Match is atomic", this::checkConcurrentReplacement),
+        runCheck("listings continue past deleted keys", this::checkListingPastDeletedKeys),
         runCheck("listings follow deletes", this::checkDeletion));
   }
 
@@ -165,6 +166,28 @@ public final class StoreChecker {
       }
       return attemptCount[0] == 1 ? WriteOutcome.LOST : WriteOutcome.UNKNOWN;
     }
+  }
+
+  /** SeaweedFS 4.18 stops at a page's worth of delete markers, and no request gets past them. */
+  private void checkListingPastDeletedKeys() {
+    String directory = prefix + "deleted/";
+    int keysPerTask = 16;
+    ParallelRequests.callAll(
+        ListPage.MAX_KEY_COUNT / keysPerTask + 3,
+        task -> {
+          for (int index = 0; index < keysPerTask; index++) {
+            String key = directory + task + "-" + index;
+            putObject(key, "");
+            retrier.run(() -> store.delete(key));
+          }
+          return true;
+        });
+    putObject(directory + "last", "");
+    checkCondition(
+        listObjects(directory).size() == 1,
+        "the listing of "
+            + directory
+            + " differs from its one object; use a bucket without versioning");
   }
 
   private void checkDeletion() {

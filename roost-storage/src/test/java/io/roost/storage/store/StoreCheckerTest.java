@@ -2,8 +2,10 @@ package io.roost.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +34,26 @@ class StoreCheckerTest {
         .containsExactly(
             new StoreChecker.Result("If-None-Match is atomic", "2 of 8 writers won round 1"),
             new StoreChecker.Result("If-Match is atomic", "2 of 8 writers won round 1"));
+  }
+
+  @Test
+  void reportsAStoreWhoseListingEndsAtDeletedKeys() {
+    var deleteCount = new AtomicInteger();
+    ObjectStore store =
+        new InterceptingObjectStore(new InMemoryObjectStore()) {
+          @Override
+          @SuppressWarnings("unchecked") // A listing returns a ListPage.
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            deleteCount.addAndGet(operation == Operation.DELETE ? 1 : 0);
+            return operation == Operation.LIST && deleteCount.get() > 1002
+                ? (T) new ListPage(List.of(), "")
+                : request.get();
+          }
+        };
+
+    assertThat(new StoreChecker(store, 2, 1).runChecks())
+        .filteredOn(result -> result.violation() != null)
+        .extracting(StoreChecker.Result::property)
+        .containsExactly("listings continue past deleted keys");
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.StoreException;
+import io.roost.writer.input.SparkJobs.Marker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -108,6 +110,56 @@ final class ExportListing {
     return partPaths.stream().map(this::openPart).toList();
   }
 
+  /**
+   * Applies {@link SparkJobs} to {@code parts}, the result of {@link #selectParts}.
+   *
+   * @param path the absolute path or URL of the root, without a trailing slash
+   */
+  void checkJobs(List<SeekablePart> parts, String path, PathProbe probe) {
+    Map<String, SeekablePart> partsByPath = new TreeMap<>();
+    partPaths.forEach(partPath -> partsByPath.put(partPath, parts.get(partsByPath.size())));
+    Map<String, Optional<Marker>> markers = new HashMap<>();
+    SparkJobs.checkParts(
+        partsByPath,
+        directory ->
+            markers.computeIfAbsent(
+                findJobRoot(directory),
+                jobRoot ->
+                    paths.contains(jobRoot + "_SUCCESS")
+                        ? Optional.of(new Marker(opener.apply(jobRoot + "_SUCCESS"), false))
+                        : jobRoot.isEmpty() ? findAncestorMarker(path, probe) : Optional.empty()));
+  }
+
+  /** Returns the nearest directory from {@code directory} up that is marked, or no partition. */
+  private String findJobRoot(String directory) {
+    String result = directory;
+    while (!result.isEmpty() && !paths.contains(result + "_SUCCESS")) {
+      String path = result.substring(0, result.length() - 1);
+      if (!getFileName(path).isEmpty() && !getFileName(path).contains("=")) {
+        break;
+      }
+      result = getDirectory(path);
+    }
+    return result;
+  }
+
+  private static Optional<Marker> findAncestorMarker(String path, PathProbe probe) {
+    return listTableDirectories(path).stream()
+        .flatMap(directory -> probe.findFile(directory + "_SUCCESS").stream())
+        .findFirst()
+        .map(file -> new Marker(file, true));
+  }
+
+  /** Returns the directories of which {@code path} is a partition, nearest first. */
+  private static List<String> listTableDirectories(String path) {
+    List<String> directories = new ArrayList<>();
+    for (String child = path; getFileName(child).contains("="); ) {
+      directories.add(getDirectory(child));
+      child = child.substring(0, child.lastIndexOf('/'));
+    }
+    return directories;
+  }
+
   private SeekablePart openPart(String path) {
     String checksumPath = ChecksummedPart.getChecksumPath(path);
     return paths.contains(checksumPath)
@@ -135,8 +187,7 @@ final class ExportListing {
    * @param path the absolute path or URL of the root, without a trailing slash
    */
   void checkAncestorManifests(String path, PathProbe probe) {
-    for (String child = path; getFileName(child).contains("="); ) {
-      String directory = getDirectory(child);
+    for (String directory : listTableDirectories(path)) {
       for (String name : List.of("_SUCCESS", "_metadata", "manifest")) {
         probe
             .findFile(directory + name)
@@ -145,7 +196,6 @@ final class ExportListing {
             .filter(manifest -> !manifest.locations().isEmpty())
             .ifPresent(manifest -> checkManifests("", List.of(manifest)));
       }
-      child = directory.substring(0, directory.length() - 1);
     }
   }
 

@@ -61,12 +61,7 @@ final class HeaderReader {
     }
     for (; rows.hasByte(0); rows.consumeLines(0)) {
       String line = rows.peekLine(0);
-      if (rows.findLineEnd(0) > LineReader.MAX_LINE_LENGTH) {
-        throw rows.createError(
-            0,
-            "the line is longer than %d bytes, but must hold one id or row: %s"
-                .formatted(LineReader.MAX_LINE_LENGTH, Arguments.quoteValue(line)));
-      }
+      checkLineLength(line);
       Matcher declaration = EXCEL_DELIMITER_LINE.matcher(line);
       if (declaration.matches()) {
         if (declaredDelimiter == null) {
@@ -87,6 +82,36 @@ final class HeaderReader {
       checkBlankLine(line);
     }
     return null;
+  }
+
+  /** Only a table's row may exceed the limit of a line with one id. */
+  private void checkLineLength(String line) throws IOException {
+    int length = rows.findLineEnd(0);
+    boolean isTable =
+        length > LineReader.MAX_LINE_LENGTH
+            && column != null
+            && (Fields.hasOpenQuote(line)
+                || !Fields.filterContained(
+                        line, Fields.DELIMITERS + Objects.toString(declaredDelimiter, ""))
+                    .isEmpty());
+    int maxLength = isTable ? RowBuffer.MAX_ROW_LENGTH - 1 : LineReader.MAX_LINE_LENGTH;
+    if (length > maxLength) {
+      throw rows.createError(
+          0,
+          "the line is longer than %d bytes, but must hold one %s: %s"
+              .formatted(
+                  maxLength,
+                  isTable ? "row" : "id, or a row with --column",
+                  Arguments.quoteValue(line)));
+    }
+  }
+
+  /** Returns the delimiter of a part whose first row has one field. */
+  private char selectImpliedDelimiter() {
+    if (declaredDelimiter != null) {
+      return declaredDelimiter;
+    }
+    return column != null && (format != InputFormat.CSV || Columns.isIndex(column)) ? '\t' : ',';
   }
 
   /** Returns the other ways to read the table, positioned at its first row that is no header. */
@@ -214,7 +239,7 @@ final class HeaderReader {
             : OtherColumns.EMPTY;
     var layout =
         new TableLayout(
-            delimiters.isEmpty() ? ',' : delimiters.charAt(0),
+            delimiters.isEmpty() ? selectImpliedDelimiter() : delimiters.charAt(0),
             columnIndex,
             fields.size(),
             isHeader ? new Header(fields, rows.getLineNumber(0), isConfirmed) : null,

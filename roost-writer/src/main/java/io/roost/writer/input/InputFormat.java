@@ -2,6 +2,7 @@ package io.roost.writer.input;
 
 import io.roost.protocol.Arguments;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -47,7 +48,8 @@ public enum InputFormat {
   /**
    * Returns the name of {@code file} without its compression, Parquet codec and format extensions.
    * Throws {@code invalid_argument} if its last suffix is neither known nor in {@code
-   * otherExtensions}, since a segment name may contain dots.
+   * otherExtensions}, since a segment name may contain dots. A directory needs no extension, so it
+   * keeps an unknown suffix, and is refused for a generic one.
    */
   public static String getStem(Path file, List<String> otherExtensions) {
     String fileName = file.getFileName().toString();
@@ -58,19 +60,26 @@ public enum InputFormat {
     }
     String stem = name.substring(0, dotIndex);
     String suffix = name.substring(dotIndex);
-    if (GENERIC_EXTENSION.matcher(suffix).matches()
+    boolean isDirectory = Files.isDirectory(file);
+    boolean isGeneric = GENERIC_EXTENSION.matcher(suffix).matches();
+    if ((isGeneric && !isDirectory)
         || Stream.of(values()).anyMatch(format -> format.extension.equalsIgnoreCase(suffix))
         || otherExtensions.stream()
             .anyMatch(
                 other -> suffix.equalsIgnoreCase(other) || suffix.equalsIgnoreCase("." + other))) {
       return stem;
     }
-    // Renaming would not help a zip archive or another unsupported format.
-    Signature.checkFormat(file.toString(), readFirstBytes(InputResolver.openFile(file)), PARQUET);
+    if (!isDirectory) {
+      // Renaming would not help a zip archive or another unsupported format.
+      Signature.checkFormat(file.toString(), readFirstBytes(InputResolver.openFile(file)), PARQUET);
+    } else if (!isGeneric) {
+      return name;
+    }
     throw Arguments.createError(
-        ("the file %s could name the segment %s or %s; pass --extension %s for the first, or rename"
+        ("the %s %s could name the segment %s or %s; pass --extension %s for the first, or rename"
                 + " it to the segment's name followed by .txt, .csv, .tsv, .parquet or .roaring")
             .formatted(
+                isDirectory ? "directory" : "file",
                 Arguments.quoteValue(fileName),
                 Arguments.quoteValue(stem),
                 Arguments.quoteValue(name),

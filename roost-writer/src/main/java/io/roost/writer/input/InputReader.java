@@ -10,6 +10,8 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -84,7 +86,7 @@ public final class InputReader {
       input.parts().forEach(part -> collectorsByPart.put(part, view));
     }
     Map<InputPart, FirstRow> firstRows = new ConcurrentHashMap<>();
-    Map<InputPart, List<String>> columnNames = new ConcurrentHashMap<>();
+    Map<InputPart, PartSchema> partSchemas = new ConcurrentHashMap<>();
     BlockWorkers.processEach(
         parts,
         MAX_OPEN_PARTS,
@@ -95,7 +97,7 @@ public final class InputReader {
                 options,
                 requireNonNull(collectorsByPart.get(part)),
                 row -> firstRows.put(part, row),
-                names -> columnNames.put(part, names)));
+                schema -> partSchemas.put(part, schema)));
     var partitionKeys = new PartitionKeys(parts);
     for (Input input : inputs) {
       for (InputPart part : input.parts()) {
@@ -107,12 +109,31 @@ public final class InputReader {
       FirstRow.checkParts(
           input.parts().stream().flatMap(part -> Stream.ofNullable(firstRows.get(part))).toList());
     }
+    for (List<InputPart> export : groupByExport(inputs)) {
+      PartSchema.checkParts(
+          export.stream().flatMap(part -> Stream.ofNullable(partSchemas.get(part))).toList(),
+          options.column() != null);
+    }
     InputIds union = collector.build();
     collectorsByName.values().removeIf(view -> view.getRowCount() > 0);
     return new InputIds(
         union.ids(),
         union.rowCount(),
-        filterEmptyInputs(inputs, collectorsByName.keySet(), columnNames));
+        filterEmptyInputs(inputs, collectorsByName.keySet(), partSchemas));
+  }
+
+  /** Joins the generated parts of one directory, which a wildcard makes separate inputs. */
+  private static Collection<List<InputPart>> groupByExport(List<Input> inputs) {
+    Map<String, List<InputPart>> exports = new TreeMap<>();
+    for (Input input : inputs) {
+      Matcher path = GENERATED_PART_PATH.matcher(input.name());
+      String name =
+          input.parts().size() == 1 && path.matches()
+              ? path.group("directory") + "*"
+              : input.name();
+      exports.computeIfAbsent(name, _ -> new ArrayList<>()).addAll(input.parts());
+    }
+    return exports.values();
   }
 
   /**
@@ -120,18 +141,18 @@ public final class InputReader {
    * inputs. They have a generated name, and the columns of such a part of an input with ids.
    */
   private static List<String> filterEmptyInputs(
-      List<Input> inputs, Set<String> emptyNames, Map<InputPart, List<String>> columnNames) {
+      List<Input> inputs, Set<String> emptyNames, Map<InputPart, PartSchema> partSchemas) {
     Set<ExportSchema> schemas =
         inputs.stream()
             .filter(input -> !emptyNames.contains(input.name()))
             .flatMap(input -> input.parts().stream())
-            .flatMap(part -> findExportSchema(part, columnNames).stream())
+            .flatMap(part -> findExportSchema(part, partSchemas).stream())
             .collect(Collectors.toSet());
     return inputs.stream()
         .filter(input -> emptyNames.contains(input.name()))
         .filter(input ->
             input.parts().size() != 1
-                || findExportSchema(input.parts().getFirst(), columnNames)
+                || findExportSchema(input.parts().getFirst(), partSchemas)
                     .filter(schemas::contains)
                     .isEmpty())
         .map(Input::name)
@@ -139,9 +160,10 @@ public final class InputReader {
   }
 
   private static Optional<ExportSchema> findExportSchema(
-      InputPart part, Map<InputPart, List<String>> columnNames) {
+      InputPart part, Map<InputPart, PartSchema> partSchemas) {
     Matcher path = GENERATED_PART_PATH.matcher(part.getName());
-    List<String> names = columnNames.get(part);
+    PartSchema schema = partSchemas.get(part);
+    List<String> names = schema == null ? null : schema.columnNames();
     return names != null && path.matches()
         ? Optional.of(new ExportSchema(path.group("directory"), names))
         : Optional.empty();
@@ -171,7 +193,7 @@ public final class InputReader {
       InputOptions options,
       IdCollector collector,
       Consumer<FirstRow> firstRowConsumer,
-      Consumer<List<String>> columnNamesConsumer) {
+      Consumer<PartSchema> schemaConsumer) {
     InputFormat format = options.getFormat(part);
     String name = part.getName();
     openContent(
@@ -181,21 +203,28 @@ public final class InputReader {
         (content, isCompressed) -> {
           switch (format) {
             case TEXT, CSV, TSV -> {
-              Header header =
+              if (!isCompressed && part instanceof SeekablePart seekable) {
+                SparkJobs.checkLastRow(seekable);
+              }
+              PartSchema schema =
                   TextReader.readIds(part, content, options, collector, firstRowConsumer);
-              if (header != null) {
-                columnNamesConsumer.accept(header.fields());
+              if (schema != null) {
+                schemaConsumer.accept(schema);
               }
             }
             case ROARING -> RoaringDecoder.decode(content, collector);
             case PARQUET -> {
-              String columnName =
+              PartSchema schema =
                   !isCompressed && part instanceof SeekablePart seekable
                       ? ParquetReader.readFile(name, seekable, options.column(), collector)
                       : ParquetReader.readStream(name, content, options.column(), collector);
-              columnNamesConsumer.accept(List.of(columnName));
+              schemaConsumer.accept(schema);
               if (options.column() == null) {
-                firstRowConsumer.accept(new FirstRow(name, FirstRow.Kind.SCHEMA, columnName));
+                firstRowConsumer.accept(
+                    new FirstRow(
+                        name,
+                        FirstRow.Kind.SCHEMA,
+                        requireNonNull(schema.columnNames()).getFirst()));
               }
             }
           }

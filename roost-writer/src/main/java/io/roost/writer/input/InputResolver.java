@@ -26,13 +26,17 @@ public final class InputResolver implements AutoCloseable {
   private final Map<String, ObjectStore> storesByBucket = new HashMap<>();
   private final List<InputStream> pipes = new ArrayList<>();
   private final PathProbe localProbe = new PathProbe.Local();
+  private final boolean checksJobs;
   private boolean isStandardInputUsed;
 
   /**
    * Creates a resolver that reads {@code s3://} inputs with the endpoint and credentials of {@code
    * location}.
+   *
+   * @param checksJobs whether to refuse a directory that may not be a whole Spark job's output
    */
-  public InputResolver(StoreLocation location) {
+  public InputResolver(StoreLocation location, boolean checksJobs) {
+    this.checksJobs = checksJobs;
     this.location = location;
   }
 
@@ -57,7 +61,7 @@ public final class InputResolver implements AutoCloseable {
     try {
       Path path = Path.of(argument);
       if (!FilePart.of(path).attributes().isOther()) {
-        return resolvePath(path, localProbe);
+        return resolvePath(path, localProbe, checksJobs);
       }
       pipes.add(new FileInputStream(argument));
       return Input.ofStream(argument, pipes.getLast());
@@ -68,26 +72,35 @@ public final class InputResolver implements AutoCloseable {
 
   /** Resolves a regular file, or a directory with all parts below it. */
   public static Input resolvePath(Path root) {
-    return resolvePath(root, new PathProbe.Local());
+    return resolvePath(root, /* checksJobs= */ true);
   }
 
-  private static Input resolvePath(Path root, PathProbe probe) {
+  /** As {@link #resolvePath(Path)}, with the constructor's {@code checksJobs}. */
+  public static Input resolvePath(Path root, boolean checksJobs) {
+    return resolvePath(root, new PathProbe.Local(), checksJobs);
+  }
+
+  private static Input resolvePath(Path root, PathProbe probe, boolean checksJobs) {
     try {
       String path = root.toRealPath().toString();
       return new Input(
           root.toString(),
           Files.isDirectory(root)
-              ? selectParts(listDirectory(root), path, probe)
+              ? selectParts(listDirectory(root), path, probe, checksJobs)
               : selectFile(openFile(root), path, probe));
     } catch (IOException failure) {
       throw InputErrors.describeFailure(root.toString(), failure);
     }
   }
 
-  private static List<InputPart> selectParts(ExportListing listing, String path, PathProbe probe) {
+  private static List<InputPart> selectParts(
+      ExportListing listing, String path, PathProbe probe, boolean checksJobs) {
     List<SeekablePart> parts = listing.selectParts();
     DirectoryMarker.checkAncestors(parts, path, probe);
     listing.checkAncestorManifests(path, probe);
+    if (checksJobs) {
+      listing.checkJobs(parts, path, probe);
+    }
     return List.copyOf(parts);
   }
 
@@ -164,11 +177,17 @@ public final class InputResolver implements AutoCloseable {
             bucket,
             _ ->
                 new StoreLocation(bucket, "", location.endpoints(), location.credentials()).open());
-    return new Input(url, listObjects(store, bucket, url.replaceFirst("s3://[^/]+/?", "")));
+    return new Input(
+        url, listObjects(store, bucket, url.replaceFirst("s3://[^/]+/?", ""), checksJobs));
   }
 
   /** Returns the object {@code key}, or else the objects below the directory {@code key}. */
   public static List<InputPart> listObjects(ObjectStore store, String bucket, String key) {
+    return listObjects(store, bucket, key, /* checksJobs= */ true);
+  }
+
+  private static List<InputPart> listObjects(
+      ObjectStore store, String bucket, String key, boolean checksJobs) {
     String url = ("s3://" + bucket + "/" + key).replaceFirst("/$", "");
     var probe = new PathProbe.Bucket(store, bucket);
     boolean isPrefix = key.isEmpty() || key.endsWith("/");
@@ -200,7 +219,7 @@ public final class InputResolver implements AutoCloseable {
             "s3://" + bucket + "/" + prefix,
             objects.keySet(),
             path -> new ObjectPart(store, bucket, requireNonNull(objects.get(path))));
-    return selectParts(listing, url, probe);
+    return selectParts(listing, url, probe, checksJobs);
   }
 
   @Override

@@ -96,7 +96,13 @@ final class LineParser {
     while (block[end] != '\n' && block[end] != '\r') {
       end++;
     }
-    String line = Fields.trimSpaces(new String(block, start, end - start, UTF_8));
+    String text = new String(block, start, end - start, UTF_8);
+    String line = Fields.trimSpaces(text);
+    if (layout.delimiter() == '\t' && text.lastIndexOf('\t', text.indexOf(line) - 1) >= 0) {
+      throw Arguments.createError(
+          "the id is empty, and a tab starts a second field that the first row lacks: "
+              + Arguments.quoteValue(text));
+    }
     String value = Fields.unquote(line);
     long id = Fields.findId(value);
     if (id != Fields.NO_ID) {

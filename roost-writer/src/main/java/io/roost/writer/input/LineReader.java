@@ -33,14 +33,16 @@ final class LineReader {
     // Only set if the part may have a total. The id 0 is left out.
     long idSum;
     int idCount;
+    long previousId;
     long lastId;
 
-    /** Stops once {@link #idSum} is too large to consist of an id and the ids that add up to it. */
+    /** Stops once {@link #idSum} is too large to consist of ids, their sum and their count. */
     void sumIds(IntBuffer ids) {
-      while (ids.hasRemaining() && idSum <= 2 * Ids.MAX_ID) {
+      while (ids.hasRemaining() && idSum <= 3 * Ids.MAX_ID) {
         long id = Integer.toUnsignedLong(ids.get());
         idSum += id;
         idCount += id == 0 ? 0 : 1;
+        previousId = id == 0 ? previousId : lastId;
         lastId = id == 0 ? lastId : id;
       }
     }
@@ -72,22 +74,34 @@ final class LineReader {
     reader.checkSum(rows.getName());
   }
 
-  /** Throws if the last id is the sum of the earlier ids, and is unlikely to be by chance. */
+  /** Throws if the ids end in their sum, or in their sum and count in either order. */
   private void checkSum(String name) {
     long idSum = 0;
     long idCount = 0;
+    long previousId = 0;
     long lastId = 0;
     for (Block block : blocks) {
       idSum += block.idSum;
       idCount += block.idCount;
-      lastId = block.idCount == 0 ? lastId : block.lastId;
+      if (block.idCount > 0) {
+        previousId = block.idCount == 1 ? lastId : block.previousId;
+        lastId = block.lastId;
+      }
     }
-    if (idSum == 2 * lastId
-        && lastId >= ColumnTotal.MIN_UNLABELLED_SUM
-        && idCount > ColumnTotal.MIN_UNLABELLED_ID_COUNT) {
+    checkTotal(name, lastId, idSum - lastId, idCount - 1);
+    if (Math.min(previousId, lastId) == idCount - 2) {
+      checkTotal(name, Math.max(previousId, lastId), idSum - previousId - lastId, idCount - 2);
+    }
+  }
+
+  /** Throws if {@code id} is the sum of the earlier ids, and is unlikely to be by chance. */
+  private static void checkTotal(String name, long id, long idSum, long idCount) {
+    if (id == idSum
+        && id >= ColumnTotal.MIN_UNLABELLED_SUM
+        && idCount >= ColumnTotal.MIN_UNLABELLED_ID_COUNT) {
       throw Arguments.createError(
           "%s: the last row may be a total, since %d is the sum of the ids above it; remove the row or, if it is data, pass --no-totals"
-              .formatted(name, lastId));
+              .formatted(name, id));
     }
   }
 

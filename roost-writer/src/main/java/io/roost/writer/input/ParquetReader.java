@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,7 +56,7 @@ final class ParquetReader {
     this.rowGroups = rowGroups.iterator();
   }
 
-  static String readStream(
+  static PartSchema readStream(
       String name, InputStream input, @Nullable String column, IdCollector collector)
       throws IOException {
     Path copy = Files.createTempFile("roost-input-", ".parquet");
@@ -72,8 +74,7 @@ final class ParquetReader {
     }
   }
 
-  /** Returns the name of the column that was read. */
-  static String readFile(
+  static PartSchema readFile(
       String name, SeekablePart part, @Nullable String column, IdCollector collector)
       throws IOException {
     var file = new ParquetFile(part);
@@ -81,16 +82,25 @@ final class ParquetReader {
         collector.parquetFooters, metadata -> readColumn(name, file, metadata, column, collector));
   }
 
-  private static String readColumn(
+  private static PartSchema readColumn(
       String name,
       ParquetFile file,
       FileMetaData metadata,
       @Nullable String column,
       IdCollector collector)
       throws IOException {
-    ParquetIdColumn idColumn =
-        selectColumn(name, ParquetMetadataReader.schemaOf(metadata).getColumns(), column);
-    String columnName = idColumn.getSchema().fieldPath().toString();
+    List<ColumnSchema> columns = ParquetMetadataReader.schemaOf(metadata).getColumns();
+    List<String> names = columns.stream().map(schema -> schema.fieldPath().toString()).toList();
+    int index = addFileName(name, () -> Columns.findColumn(names, column));
+    String columnName = names.get(index);
+    var partSchema = new PartSchema(name, InputFormat.PARQUET, names.size(), List.of(columnName));
+    if (metadata.numRows() == 0
+        && metadata.rowGroups().stream().allMatch(group -> group.numRows() == 0)) {
+      // pandas gives the columns of an empty frame the null type.
+      checkRowGroups(metadata, index);
+      return partSchema;
+    }
+    ParquetIdColumn idColumn = addFileName(name, () -> new ParquetIdColumn(columns.get(index)));
     if (column == null) {
       checkRangeIndex(name, metadata, columnName);
     }
@@ -104,7 +114,7 @@ final class ParquetReader {
       BlockWorkers.processAll(() -> reader.createWorker(new int[batchSize], collector));
       ParquetFile.checkRowCount("the id column", reader.rowCount, metadata.numRows());
     }
-    return columnName;
+    return partSchema;
   }
 
   /** pandas stores an evenly spaced index in the metadata, so it is a column without a schema. */
@@ -118,7 +128,12 @@ final class ParquetReader {
           "%s: pandas metadata over %d characters is not searched for an index; select the id column with --column"
               .formatted(name, MAX_PANDAS_METADATA_LENGTH));
     }
-    for (JsonNode index : JsonMapper.shared().readTree(json).path("index_columns")) {
+    for (JsonNode index :
+        JsonMapper.shared()
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .readTree(json)
+            .path("index_columns")) {
       long start = index.path("start").asLong(0);
       long step = index.path("step").asLong(1);
       if (index.hasNonNull("name") || start != 0 || step != 1) {
@@ -177,11 +192,9 @@ final class ParquetReader {
         .orElse(0);
   }
 
-  private static ParquetIdColumn selectColumn(
-      String name, List<ColumnSchema> columns, @Nullable String column) {
+  private static <T> T addFileName(String name, Supplier<T> step) {
     try {
-      List<String> names = columns.stream().map(schema -> schema.fieldPath().toString()).toList();
-      return new ParquetIdColumn(columns.get(Columns.findColumn(names, column)));
+      return step.get();
     } catch (RoostException error) {
       throw Arguments.createError(name + ": " + error.getMessage());
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the ids are in the rows of one text part.
  *
- * @param delimiter unused if {@code columnCount} is 1
+ * @param delimiter if {@code columnCount} is 1, only decides whether a tab before an id is padding
  * @param otherColumns what the columns beside the id column may hold
  */
 record TableLayout(

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class TextReader {
   private TextReader() {}
 
-  /** Returns the part's header, if it has one. */
-  static @Nullable Header readIds(
+  /** Returns null if the part has no rows. */
+  static @Nullable PartSchema readIds(
       InputPart part,
       InputStream content,
       InputOptions options,
@@ -53,7 +53,12 @@ final class TextReader {
               layout, options.text(), headerReader.listAlternativeReadings(layout), collector)
           .readRows(rows);
     }
-    return layout.header();
+    Header header = layout.header();
+    return new PartSchema(
+        part.getName(),
+        options.getFormat(part),
+        layout.columnCount(),
+        header == null ? null : header.fields());
   }
 
   private static InputStream convertToUtf8(InputStream input) throws IOException {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes each file to a directory and to a store, which must be treated alike. */
 class ExportListingTest {
   private Instant now = Instant.parse("2027-01-08T00:00:00Z");
-  private final ObjectStore store = new InMemoryObjectStore(() -> now);
+  private final ObjectStore store = new InMemoryObjectStore(() -> now).enableShortPages(1);
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -211,6 +212,53 @@ class ExportListingTest {
 
     store.put("export//_temporary/0/d.csv", new byte[0], WriteCondition.NONE);
     assertInvalid(() -> InputResolver.listObjects(store, "b", "export/"), "an unfinished job");
+  }
+
+  @Test
+  void sparkPartsNeedOneFinishedJob() throws IOException {
+    writeSparkPart("export/", 0, 1);
+    writeSparkPart("export/", 3, 1);
+    assertRefused("export", "there is no _SUCCESS");
+    assertThat(InputResolver.resolvePath(directory.resolve("export"), false).parts()).hasSize(2);
+
+    writeFile("export/_SUCCESS", "");
+    now = now.plusSeconds(60); // A copy writes the marker first.
+    writeSparkPart("export/", 4, 1);
+    assertPartCount("export", 3);
+
+    writeSparkPart("export/", 0, 2);
+    assertRefused("export", "come from two Spark jobs");
+  }
+
+  @Test
+  void aSuccessMarkerDoesNotCoverTheLaterJobOfAnotherPartition() throws IOException {
+    writeSparkPart("export/day=1/hour=1/", 0, 1);
+    writeFile("export/_SUCCESS", "");
+    now = now.plusSeconds(60);
+    writeSparkPart("export/day=2/hour=1/", 0, 2);
+    assertPartCount("export/day=1", 1);
+    assertRefused("export/day=2", "it is newer than");
+    assertRefused("export", "it is newer than");
+
+    writeFile("export/_SUCCESS", "");
+    assertPartCount("export", 2);
+    writeSparkPart("export/other/", 0, 3);
+    assertRefused("export", "there is no _SUCCESS");
+  }
+
+  @Test
+  void shortPagesDropNoPart() {
+    for (int index = 0; index < 2100; index++) {
+      store.put(
+          "export/day=%d/%d.csv".formatted(index % 7, index), new byte[0], WriteCondition.NONE);
+    }
+    for (int round = 0; round < 5; round++) {
+      assertThat(InputResolver.listObjects(store, "b", "export").size()).isEqualTo(2100);
+    }
+  }
+
+  private void writeSparkPart(String prefix, int partNumber, int jobNumber) throws IOException {
+    writeFile("%spart-%05d-%s-c000.csv".formatted(prefix, partNumber, new UUID(0, jobNumber)), "");
   }
 
   private Path writeFile(String name, String content) throws IOException {
