@@ -16,12 +16,15 @@ import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.Load;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.ListPage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -222,14 +225,21 @@ class PointerDamageTest extends DamageFixture {
     publishVersions(1);
     var listingCount = new AtomicInteger();
     ObjectStore busy =
-        interceptAll(
-            Operation.LIST,
-            ObjectKey.PREFIX,
-            request -> {
+        new InterceptingObjectStore(store) {
+          @Override
+          public ListPage listPage(String prefix, String startAfter, String token) {
+            if (prefix.startsWith(ObjectKey.PREFIX) && startAfter.isEmpty() && token.isEmpty()) {
               assertThat(listingCount.incrementAndGet()).isEqualTo(1);
               publishVersions(3);
-              return request.get();
-            });
+            }
+            return super.listPage(prefix, startAfter, token);
+          }
+
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            return request.get();
+          }
+        };
 
     VerifiedPointer verified =
         new PointerVerifier(new MetadataReader(busy), Runnable::run)
