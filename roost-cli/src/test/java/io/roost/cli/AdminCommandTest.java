@@ -208,6 +208,24 @@ class AdminCommandTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3:/backups/roost",
+        "s3:backups/roost",
+        "s3//backups/roost",
+        "s3:https://host/backups",
+        "host:/backups",
+        "\ts3://backups/roost",
+        "/job/s3:/backups",
+        "~/backups"
+      })
+  void aMistypedLocationIsNoDirectory(String location) {
+    // The invalid --backup-endpoint keeps a wrong result from creating the directory.
+    assertThat(runCommand(2, "backup --backup-endpoint=none --to " + location))
+        .contains("mistyped URL");
+  }
+
   @Test
   void invalidArgumentsAreRefused() {
     assertThat(runCommand(2, "backup --to " + STORE_URL)).contains("must differ");

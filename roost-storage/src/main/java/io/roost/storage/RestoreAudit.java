@@ -37,6 +37,11 @@ public final class RestoreAudit {
     retrier.run(() -> store.put(KEY, content, WriteCondition.NONE));
   }
 
+  /** Returns whether any restore has recorded its result. */
+  public boolean isRecorded() {
+    return retrier.call(() -> store.get(KEY)).isPresent();
+  }
+
   /** Returns true unless the restore with {@code versionFloor} is known to have left it intact. */
   public boolean mayHaveDamaged(String segment, long versionFloor) {
     List<String> fields =

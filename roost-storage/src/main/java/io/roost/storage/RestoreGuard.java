@@ -264,6 +264,11 @@ public final class RestoreGuard {
         .toList();
   }
 
+  /** Returns the nonce and the time of {@link #ORIGIN_KEY}, or "" if it is missing or corrupt. */
+  public String readOriginId() {
+    return readOrigin().map(origin -> origin.value() + "-" + origin.writeTime()).orElse("");
+  }
+
   Optional<Marker> readOrigin() {
     return readObject(ORIGIN_KEY).flatMap(RestoreGuard::decodeMarker);
   }

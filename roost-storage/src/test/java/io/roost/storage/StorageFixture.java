@@ -89,6 +89,28 @@ public abstract class StorageFixture {
     };
   }
 
+  /** Returns a view in which reads of {@code damagedKey} fail until it is replaced, as on MinIO. */
+  protected static ObjectStore createUnreadableView(ObjectStore target, String damagedKey) {
+    var isDamaged = new AtomicBoolean(true);
+    return new InterceptingObjectStore(target) {
+      @Override
+      protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+        if (!key.equals(damagedKey) || !isDamaged.get() || operation == Operation.LIST) {
+          return request.get();
+        }
+        return switch (operation) {
+          case GET, GET_IF_CHANGED, GET_RANGE, OPEN_STREAM ->
+              throw new StoreException(StoreException.Kind.THROTTLED, "injected SlowDownRead");
+          default -> {
+            T result = request.get();
+            isDamaged.set(false);
+            yield result;
+          }
+        };
+      }
+    };
+  }
+
   /** Returns a view of the store whose first PUT under {@code prefix} waits for {@code action}. */
   protected final ObjectStore stallFirstPut(String prefix, Runnable action) {
     return interceptOnce(

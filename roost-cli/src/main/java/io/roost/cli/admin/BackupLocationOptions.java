@@ -6,11 +6,18 @@ import io.roost.storage.backup.DirectoryStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The mixin that opens the LOCATION of a backup. */
 final class BackupLocationOptions {
+  /**
+   * A scheme, a host or a home directory at the start, or an `s3:` that a path library has kept.
+   */
+  private static final Pattern MALFORMED_LOCATION =
+      Pattern.compile("^[^/]*:|^[~\\s\\p{Z}\\p{Cf}'\"]|[\\s\\p{Z}]\\z|/(?i:s3a?):|^(?i:s3a?)//");
+
   @Option(
       names = "--backup-endpoint",
       paramLabel = "URL",
@@ -21,12 +28,7 @@ final class BackupLocationOptions {
 
   ObjectStore openLocation(String location, StoreOptions storeOptions) {
     if (!location.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
-      if (location.isBlank() || endpointList != null) {
-        throw Arguments.createError(
-            location.isBlank()
-                ? "LOCATION is empty; pass an s3:// prefix or a directory"
-                : "--backup-endpoint needs an s3:// LOCATION");
-      }
+      checkDirectory(location);
       return new DirectoryStore(Path.of(location));
     }
     StoreLocation parsed = StoreLocation.parse(location, endpointList);
@@ -46,5 +48,20 @@ final class BackupLocationOptions {
           "set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY, or neither");
     }
     return parsed.withCredentials(accessKeyId, secretAccessKey).open();
+  }
+
+  /** A backup to a mistyped URL would succeed in a directory where nobody looks for it. */
+  private void checkDirectory(String location) {
+    if (location.isBlank()) {
+      throw Arguments.createError("LOCATION is empty; pass an s3:// prefix or a directory");
+    }
+    if (MALFORMED_LOCATION.matcher(location).find()) {
+      throw Arguments.createError(
+          "LOCATION %s looks like a mistyped URL or an unexpanded path; pass s3://BUCKET/PREFIX, or the absolute path of a directory"
+              .formatted(Arguments.quoteValue(location)));
+    }
+    if (endpointList != null) {
+      throw Arguments.createError("--backup-endpoint needs an s3:// LOCATION");
+    }
   }
 }

@@ -4,7 +4,7 @@ import io.roost.protocol.Arguments;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.PointerRepairer;
-import io.roost.storage.backup.BackupObjects;
+import io.roost.storage.backup.SegmentBackups;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.ObjectStore;
@@ -34,7 +34,7 @@ final class RepairCommand extends AdminCommand {
   @Option(
       names = "--from",
       paramLabel = "LOCATION",
-      description = "Also recompute from the versions that `roost backup` wrote there.")
+      description = "Also use the versions and history keys that `roost backup` wrote there.")
   @Nullable String backupLocation;
 
   @Mixin BackupLocationOptions locationOptions = new BackupLocationOptions();
@@ -58,6 +58,11 @@ final class RepairCommand extends AdminCommand {
         result.outcome().name().toLowerCase(Locale.ROOT),
         pointer.policy().maxRemovedShare(),
         pointer.policy().retention().toSeconds());
+    if (!result.lostKeys().isEmpty()) {
+      printMessage(
+          "warning: damaged keys of the history now count as lost (%d, first %s), so loads that need them are refused; --from with a backup restores them"
+              .formatted(result.lostKeys().size(), result.lostKeys().getFirst()));
+    }
     if (pointer.policy().equals(SegmentPolicy.STRICTEST)) {
       printMessage(
           "warning: %s has the strictest policy, which replaces a lost one; set it with `roost policy %s --max-removed-share S --retention D`"
@@ -75,8 +80,7 @@ final class RepairCommand extends AdminCommand {
       throw Arguments.createError("pass either --from or --object");
     }
     try (ObjectStore location = locationOptions.openLocation(backupLocation, storeOptions)) {
-      repairer.setBackupLoader(
-          new BackupObjects(location, StorageEnvironment.SYSTEM, segment)::loadObject);
+      repairer.setBackup(new SegmentBackups(location, StorageEnvironment.SYSTEM, segment));
       return repairer.repairPointer(segment, null);
     }
   }

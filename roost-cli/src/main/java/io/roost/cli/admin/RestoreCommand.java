@@ -56,6 +56,7 @@ final class RestoreCommand extends AdminCommand {
           segment.lastLoadId(),
           segment.replayFrom().toString());
     }
+    report.warnings().forEach(warning -> printMessage("warning: " + warning));
     report
         .omittedSegments()
         .forEach(segment ->

@@ -5,6 +5,8 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerDamageException;
+import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.LoadKeyRange;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionGaps;
@@ -45,7 +47,7 @@ final class HistoryAudit {
   record Fault(String key, String description, VersionRecord expected) {}
 
   /** The intact record at a key, or else why there is none. */
-  private record RecordRead(@Nullable VersionRecord record, String damage) {}
+  private record RecordRead(@Nullable VersionRecord record, String damage, boolean isCorrupt) {}
 
   private final MetadataReader metadata;
   private final StorageEnvironment environment;
@@ -110,39 +112,54 @@ final class HistoryAudit {
   }
 
   /**
-   * Reads the versions before the short history of {@code pointer}. The listeners are called
-   * concurrently.
+   * Reads every version of {@code pointer}. The listeners are called concurrently.
    *
    * @param recordListener receives each version's record, or its replacement
    */
   void findFaults(
       Pointer pointer, Consumer<VersionRecord> recordListener, Consumer<Fault> faultListener) {
+    // Read before the keys that it promises. A restored bucket can have the range of lost versions.
+    LoadKeyRange keyed =
+        LoadKeyRange.readRange(metadata, segment)
+            .filter(range -> range.endVersion() <= pointer.getVersion())
+            .orElse(new LoadKeyRange(0, 0));
     forEachWithPermit(
-        pointer
-            .gaps()
-            .streamVersions(
-                0, pointer.history().isEmpty() ? 0 : pointer.history().getFirst().version() - 1)
-            .boxed()
-            .toList(),
+        pointer.gaps().streamVersions(0, pointer.getVersion()).boxed().toList(),
         version -> {
-          String key = VersionRecord.getKey(segment, version);
-          RecordRead read = readRecord(key);
-          VersionRecord record = read.record();
-          if (record == null) {
-            record = VersionRecord.createLost(segment, version);
-            faultListener.accept(new Fault(key, read.damage(), record));
-          } else if (!record.isReconstructed()) {
-            findLoadKeyFault(record, pointer.gaps()).ifPresent(faultListener);
+          VersionRecord record =
+              pointer
+                  .findRecord(version)
+                  .orElseGet(() -> checkArchivedRecord(pointer, version, faultListener));
+          boolean isKeyed = keyed.coversRange(new LoadKeyRange(version, version + 1));
+          for (VersionRecord load : CombinedLoads.splitRecord(record)) {
+            String key = VersionRecord.getAdditionKey(segment, load.loadId());
+            findLoadKeyFault(key, load, isKeyed, pointer.gaps()).ifPresent(faultListener);
           }
           recordListener.accept(record);
         });
   }
 
+  /** Returns the record of a version before the short history, or its replacement. */
+  private VersionRecord checkArchivedRecord(
+      Pointer pointer, long version, Consumer<Fault> faultListener) {
+    String key = VersionRecord.getKey(segment, version);
+    RecordRead read = readRecord(key);
+    VersionRecord record = read.record();
+    if (record == null) {
+      record = VersionRecord.createLost(segment, version);
+      faultListener.accept(new Fault(key, read.damage(), record));
+    } else if (!record.isReconstructed()) {
+      String loadKey = VersionRecord.getLoadKey(segment, record.loadId());
+      findLoadKeyFault(loadKey, record, true, pointer.gaps()).ifPresent(faultListener);
+    }
+    return record;
+  }
+
   /**
    * Returns whether there was a fault. A version that has lost both its keys becomes lost. {@code
-   * ancestry} receives the resulting records.
+   * recordListener} receives the resulting records.
    */
-  boolean repairFaults(ObjectStore store, Pointer pointer, Ancestry ancestry) {
+  boolean repairFaults(ObjectStore store, Pointer pointer, Consumer<VersionRecord> recordListener) {
     AtomicBoolean hasWritten = new AtomicBoolean();
     Map<Long, Fault> lostRecords = new ConcurrentSkipListMap<>();
     Consumer<Fault> repairer =
@@ -153,7 +170,7 @@ final class HistoryAudit {
         };
     findFaults(
         pointer,
-        ancestry::addRecord,
+        recordListener,
         fault -> {
           if (fault.expected().isLost()) {
             lostRecords.put(fault.expected().version(), fault);
@@ -167,7 +184,7 @@ final class HistoryAudit {
           copy -> {
             Fault fault = lostRecords.remove(copy.version());
             if (fault != null) {
-              ancestry.addRecord(copy);
+              recordListener.accept(copy);
               repairer.accept(new Fault(fault.key(), fault.description(), copy));
             }
           });
@@ -252,12 +269,14 @@ final class HistoryAudit {
     return true;
   }
 
-  private Optional<Fault> findLoadKeyFault(VersionRecord record, VersionGaps gaps) {
-    String key = VersionRecord.getLoadKey(segment, record.loadId());
+  /** {@code isRequired} is false for a key that a collector has yet to write. */
+  private Optional<Fault> findLoadKeyFault(
+      String key, VersionRecord record, boolean isRequired, VersionGaps gaps) {
     RecordRead read = readRecord(key);
     VersionRecord copy = read.record();
     if (copy == null) {
-      return Optional.of(new Fault(key, read.damage(), record));
+      return Optional.of(new Fault(key, read.damage(), record))
+          .filter(_ -> isRequired || read.isCorrupt());
     }
     // A load id that was repeated while its key was missing has won a second version.
     boolean isValid =
@@ -267,7 +286,8 @@ final class HistoryAudit {
                 .filter(other -> !gaps.containsVersion(other.version()))
                 .filter(other -> other.containsLoad(record.loadId()))
                 .isPresent();
-    return isValid
+    // A restored bucket can have the key of a lost version, which the collector replaces.
+    return isValid || !isRequired
         ? Optional.empty()
         : Optional.of(new Fault(key, key + " differs from " + record.getKey(), record));
   }
@@ -278,12 +298,13 @@ final class HistoryAudit {
           metadata
               .readObject(key, object -> VersionRecord.decode(key, object.content()))
               .orElse(null),
-          key + " is missing");
+          key + " is missing",
+          false);
     } catch (RoostException failure) {
       if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
         throw failure;
       }
-      return new RecordRead(null, String.valueOf(failure.getMessage()));
+      return new RecordRead(null, String.valueOf(failure.getMessage()), true);
     }
   }
 

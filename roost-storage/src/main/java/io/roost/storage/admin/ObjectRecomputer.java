@@ -47,26 +47,29 @@ final class ObjectRecomputer {
   private static final int WINDOW_LENGTH = 128;
 
   private final ObjectStore store;
+  private final ObjectStore objectStore;
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final String segment;
-  private final Function<SegmentVersion, Optional<SegmentObject>> backupLoader;
+  private final BackupSource backup;
   private final Pointer pointer;
   private final NavigableSet<Long> versions;
   private final VersionGaps gaps;
   private final Map<Long, Optional<VersionRecord>> window = new ConcurrentHashMap<>();
 
-  /** {@code backupLoader} returns a version's object if a backup has an intact one. */
+  /** {@code objectStore} is a view of {@code store} that reports unreadable objects as corrupt. */
   ObjectRecomputer(
       ObjectStore store,
+      ObjectStore objectStore,
       StorageEnvironment environment,
       String segment,
-      Function<SegmentVersion, Optional<SegmentObject>> backupLoader) {
+      BackupSource backup) {
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
     this.segment = segment;
-    this.backupLoader = backupLoader;
+    this.backup = backup;
+    this.objectStore = objectStore;
     this.pointer =
         MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment).pointer())
             .orElseGet(() -> Pointer.createInitial(segment));
@@ -88,13 +91,13 @@ final class ObjectRecomputer {
   boolean recomputeLatestObject(CatalogEntry announced) {
     VersionRecord latest = versions.isEmpty() ? null : findRecord(versions.getLast()).orElse(null);
     SegmentVersion data = latest == null ? null : latest.data();
-    var verifier = new ObjectVerifier(store, environment);
+    var verifier = new ObjectVerifier(objectStore, environment);
     if (latest == null || data == null || !verifier.isUnreadable(data)) {
       return false;
     }
-    // A missing object can be the only evidence that its version was replaced and collected.
+    // Without a catalog, a missing object can be the only evidence that its version was replaced.
     SegmentListing listing = SegmentListing.listSegment(metadata, segment);
-    if (listing.provesReplacement(data.version(), data, gaps)
+    if (listing.provesReplacement(data.version(), data, gaps, announced)
         || (latest.mayHaveUnrecordedSuccessor() && announced.version() != data.version())) {
       return false;
     }
@@ -129,7 +132,7 @@ final class ObjectRecomputer {
               .filter(_ -> data.version() < latest.version())
               .filter(_ -> storedKeys.contains(data.getObjectKey()))
               .flatMap(this::loadObject)
-              .or(() -> backupLoader.apply(data));
+              .or(() -> backup.loadObject(data));
       if (base.isPresent()) {
         return applyUpdates(base.get(), updates);
       }
@@ -200,7 +203,7 @@ final class ObjectRecomputer {
 
   private Optional<SegmentObject> loadObject(SegmentVersion data) {
     return ignoreUnavailable(
-        () -> Optional.of(new ObjectLoader(store, environment).loadObject(data)));
+        () -> Optional.of(new ObjectLoader(objectStore, environment).loadObject(data)));
   }
 
   /** Returns empty if {@code read} needs data that is corrupt or has been collected. */

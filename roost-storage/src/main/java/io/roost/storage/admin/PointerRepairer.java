@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.Backoff;
+import io.roost.storage.BufferLimiter;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.CorruptionCheck;
 import io.roost.storage.ObjectKey;
@@ -18,6 +19,7 @@ import io.roost.storage.RestoreAudit;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.UnreadableKeyStore;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.evidence.EvidenceWriter;
@@ -52,6 +54,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,8 +82,15 @@ public final class PointerRepairer {
     REPUBLISHED
   }
 
-  /** The outcome of a repair and the resulting pointer. */
-  public record RepairResult(Outcome outcome, Pointer pointer) {}
+  /**
+   * The outcome of a repair and the resulting pointer.
+   *
+   * @param lostKeys the update ids, start records and abort records that it declared lost
+   */
+  public record RepairResult(Outcome outcome, Pointer pointer, List<String> lostKeys) {}
+
+  /** A pointer that was sent, and the outcome if that write was applied. */
+  private record Proposal(Outcome outcome, Pointer pointer) {}
 
   private record RebuiltHistory(
       Outcome outcome, VersionGaps gaps, List<VersionRecord> shortHistory) {}
@@ -96,23 +106,29 @@ public final class PointerRepairer {
 
   private final ConditionCheckingStore store;
   private final StorageEnvironment environment;
+  private final StorageEnvironment extended;
+
+  /** For objects that are written again with the same bytes, or replaced on request. */
+  private final ObjectStore objectStore;
+
   private final MetadataReader metadata;
   private final PointerVerifier verifier;
   private final ObjectLoader loader;
-  private Function<SegmentVersion, Optional<SegmentObject>> backupLoader = _ -> Optional.empty();
+  private BackupSource backup = BackupSource.NONE;
 
   public PointerRepairer(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
     this.environment = environment;
-    StorageEnvironment extended = environment.withExtendedCorruptionCheck();
+    this.objectStore = new UnreadableKeyStore(store, environment);
+    this.extended = environment.withExtendedCorruptionCheck();
     this.metadata = new MetadataReader(store, extended.createRetrier());
     this.verifier = new PointerVerifier(metadata, environment.executor());
     this.loader = new ObjectLoader(store, extended);
   }
 
-  /** Sets the source of intact versions that the store no longer has. */
-  public void setBackupLoader(Function<SegmentVersion, Optional<SegmentObject>> backupLoader) {
-    this.backupLoader = backupLoader;
+  /** Sets the source of intact versions and history keys that the store no longer has. */
+  public void setBackup(BackupSource backup) {
+    this.backup = backup;
   }
 
   /**
@@ -132,9 +148,10 @@ public final class PointerRepairer {
         catalog.refreshEntries().isPresent()
             ? catalog.getEntry(segment)
             : CatalogEntry.createUnknown(segment);
+    boolean hadHistoryFaults = backup.restoreHistory(store);
     boolean isRecomputed =
         objectKey == null
-            && new ObjectRecomputer(store, environment, segment, backupLoader)
+            && new ObjectRecomputer(store, objectStore, environment, segment, backup)
                 .recomputeLatestObject(announced);
     Repair repair = new Repair(announced, objectKey);
     VerifiedPointer repaired = Backoff.retryConditionalWrite(environment, repair::attemptRepair);
@@ -144,25 +161,35 @@ public final class PointerRepairer {
     } else if (repaired.getPointer().getVersion() > catalog.getVersion(segment)) {
       catalogWriter.announceEntries(List.of(repaired.stored().toCatalogEntry()));
     }
-    Ancestry ancestry = new Ancestry();
-    repaired.getPointer().history().forEach(ancestry::addRecord);
-    boolean hadHistoryFaults = repair.repairHistory(repaired, ancestry);
     Outcome outcome = repair.resolveOutcome(repaired.getPointer());
-    if (repaired.getPointer().getData() != null
-        && ancestry.hasLoadAfterGap(repaired.getPointer())) {
+    if (outcome != Outcome.INTACT) {
+      hadHistoryFaults |= backup.restoreHistory(store);
+    }
+    Ancestry ancestry = new Ancestry();
+    var primaryKeys = new PrimaryKeyAudit(store, extended, new BufferLimiter(), segment);
+    hadHistoryFaults |=
+        repair.repairHistory(
+            repaired,
+            record -> {
+              ancestry.addRecord(record);
+              primaryKeys.checkRecord(record);
+            });
+    primaryKeys.checkListedKeys();
+    hadHistoryFaults |= !primaryKeys.describeFaults().isEmpty();
+    Pointer pointer = repaired.getPointer();
+    if (pointer.getData() != null && ancestry.hasLoadAfterGap(pointer)) {
       // With an objectKey, REPUBLISHED would claim that its ids were published.
-      return new RepairResult(
+      outcome =
           objectKey == null || outcome == Outcome.REPUBLISHED
               ? Outcome.REPUBLISHED
-              : Outcome.RESTORED,
-          undoLoadIds(repaired.getPointer()));
+              : Outcome.RESTORED;
+      pointer = undoLoadIds(pointer);
+    } else if (isRecomputed && outcome != Outcome.REPUBLISHED) {
+      outcome = Outcome.RECOMPUTED;
+    } else if (outcome == Outcome.INTACT && hadHistoryFaults) {
+      outcome = Outcome.RESTORED;
     }
-    if (isRecomputed && outcome != Outcome.REPUBLISHED) {
-      return new RepairResult(Outcome.RECOMPUTED, repaired.getPointer());
-    }
-    return new RepairResult(
-        outcome == Outcome.INTACT && hadHistoryFaults ? Outcome.RESTORED : outcome,
-        repaired.getPointer());
+    return new RepairResult(outcome, pointer, primaryKeys.repairFaults());
   }
 
   /**
@@ -193,7 +220,7 @@ public final class PointerRepairer {
     private final Map<String, WriteCondition> conditions = new HashMap<>();
 
     /** The pointers that were sent. A failed write may have been applied or lost a race. */
-    private final List<RepairResult> proposals = new ArrayList<>();
+    private final List<Proposal> proposals = new ArrayList<>();
 
     private final HistoryAudit audit;
     private boolean hasFoundDamage;
@@ -217,7 +244,7 @@ public final class PointerRepairer {
 
     /** Returns the outcome of the proposal that {@code pointer} continues. */
     Outcome resolveOutcome(Pointer pointer) {
-      for (RepairResult proposal : proposals) {
+      for (Proposal proposal : proposals) {
         List<VersionRecord> history = proposal.pointer().history();
         long version = proposal.pointer().getVersion();
         boolean isApplied =
@@ -238,13 +265,13 @@ public final class PointerRepairer {
       return Outcome.INTACT;
     }
 
-    /** Returns whether a record or load key before the short history had to be written. */
-    boolean repairHistory(VerifiedPointer verified, Ancestry ancestry) {
+    /** Returns whether a record before the short history or a load key had to be written. */
+    boolean repairHistory(VerifiedPointer verified, Consumer<VersionRecord> recordListener) {
       if (audit.lacksRecentRecord(verified.getPointer())) {
         new EvidenceWriter(store, environment)
             .recordPointer(new VerifiedPointer(verified.stored(), false, true));
       }
-      return audit.repairFaults(store, verified.getPointer(), ancestry);
+      return audit.repairFaults(store, verified.getPointer(), recordListener);
     }
 
     /** Returns the pointer, with its evidence written, unless it or its object is damaged. */
@@ -277,7 +304,8 @@ public final class PointerRepairer {
         if (data != null) {
           CorruptionCheck check =
               objectKey == null ? CorruptionCheck.EXTENDED : CorruptionCheck.REPEATED;
-          new ObjectVerifier(store, environment.withCorruptionCheck(check)).verifyObject(data);
+          new ObjectVerifier(objectStore, environment.withCorruptionCheck(check))
+              .verifyObject(data);
         }
         return true;
       } catch (RoostException failure) {
@@ -326,7 +354,7 @@ public final class PointerRepairer {
               + 1;
       Pointer repaired =
           new Pointer(settings.withPosition(revision, epoch, rebuilt.gaps()), history);
-      proposals.add(new RepairResult(rebuilt.outcome(), repaired));
+      proposals.add(new Proposal(rebuilt.outcome(), repaired));
       writeObject(Pointer.getKey(segment), repaired.encode());
     }
 

@@ -2,6 +2,7 @@ package io.roost.storage.admin;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.storage.BufferLimiter;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
@@ -32,6 +33,7 @@ final class SegmentVerifier {
   private final PointerVerifier pointerVerifier;
   private final ObjectVerifier objectVerifier;
   private final Semaphore scanPermits = HistoryLinks.createScanPermits();
+  private final BufferLimiter buffers = new BufferLimiter();
 
   SegmentVerifier(ObjectStore store, StorageEnvironment environment) {
     this.store = store;
@@ -108,16 +110,19 @@ final class SegmentVerifier {
 
   private void verifyHistory(
       HistoryAudit audit, Pointer pointer, Consumer<String> errors, Consumer<String> warnings) {
+    var primaryKeys = new PrimaryKeyAudit(store, environment, buffers, pointer.segment());
     AtomicBoolean hasCombinedLoads = new AtomicBoolean();
     Consumer<VersionRecord> recordListener =
         record -> {
+          primaryKeys.checkRecord(record);
           if (record.notes().containsKey(CombinedLoads.NOTE)) {
             hasCombinedLoads.set(true);
           }
         };
-    pointer.history().forEach(recordListener);
     NavigableSet<String> faults = new ConcurrentSkipListSet<>();
     audit.findFaults(pointer, recordListener, fault -> faults.add(fault.description()));
+    primaryKeys.checkListedKeys();
+    faults.addAll(primaryKeys.describeFaults());
     if (!faults.isEmpty()) {
       errors.accept(
           "%s (damaged keys in the history: %d); run `roost repair %s`"

@@ -5,16 +5,13 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.SegmentNames;
 import io.roost.storage.RestoreGuard;
-import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.UnreadableKeyStore;
 import io.roost.storage.catalog.CatalogTable;
-import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
-import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
-import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
@@ -28,28 +25,24 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One incremental backup of a live store, which it only reads.
  *
- * <p>Invariant: a segment's copy is the state at one read of its pointer. The object and the
- * records that the pointer names are immutable and were written before it, so they can be copied
- * later, and nothing of a later version is copied. Segments are independent of each other.
+ * <p>Segments are independent of each other. Each gets a new copy from {@link SegmentCopier}, or
+ * else is reported as damaged and keeps its latest intact copy.
  */
 public final class Backup {
-  static final int PARALLELISM = 256;
-
-  /** Each attempt lasts longer than the retention time, so more of them would not help. */
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  /** Each segment in progress holds its old and new tail pack, outside the buffer limit. */
+  static final int PARALLELISM = Math.clamp(Runtime.getRuntime().maxMemory() >> 22, 16, 256);
 
   /**
    * The settings of a run.
    *
    * @param keptCount the number of complete backups that remain, including this one
-   * @param isFull whether to copy everything again, and rely on nothing at the location
+   * @param isFull whether to read everything from the store again, and share no blob
    */
   public record Options(int keptCount, boolean isFull) {
     public Options {
@@ -61,7 +54,7 @@ public final class Backup {
    * A complete backup.
    *
    * @param errors the damaged segments, which keep their previous copy if they have one
-   * @param warnings failures to delete old backups
+   * @param warnings damage at the location, and failures to delete old backups
    */
   public record Report(
       long number,
@@ -77,35 +70,22 @@ public final class Backup {
   private final Options options;
   private final TransferProgress progress;
   private final MetadataReader metadata;
-  private final ObjectCopier objectCopier;
-  private final CatalogTable catalog;
-
-  /** The blobs at the location when this run started. */
-  private final Set<Blob> listedBlobs = new HashSet<>();
-
-  /** By hash, the listed blobs that {@link BackupLocation}'s invariant lets this run name. */
-  private final Map<String, Blob> reusableBlobs = new HashMap<>();
-
-  private final Map<String, SegmentCopy> previousCopies = new HashMap<>();
-  private final AtomicInteger copiedCount = new AtomicInteger();
-  private long number;
-  private Instant startTime = Instant.EPOCH;
-  private boolean hasCatalog;
+  private final StoreRetrier retrier;
+  private final Set<String> warnings = new ConcurrentSkipListSet<>();
 
   private Backup(
       ObjectStore store,
-      ObjectStore location,
+      BackupLocation location,
       StorageEnvironment environment,
       Options options,
       TransferProgress progress) {
-    this.store = new ThrottledStore(store);
-    this.location = new BackupLocation(new ThrottledStore(location), environment);
+    this.store = new UnreadableKeyStore(new ThrottledStore(store), environment);
+    this.location = location;
     this.environment = environment;
     this.options = options;
     this.progress = progress;
-    this.metadata = new MetadataReader(this.store, environment.createRetrier());
-    this.objectCopier = new ObjectCopier(environment);
-    this.catalog = new CatalogTable(metadata);
+    this.retrier = environment.createRetrier();
+    this.metadata = new MetadataReader(this.store, retrier);
   }
 
   /**
@@ -123,11 +103,11 @@ public final class Backup {
         && store.getEndpoint().equals(location.getEndpoint())) {
       throw Arguments.createError("--to must differ from the store, " + store.getUrl());
     }
-    return new Backup(store, location, environment, options, progress).runBackup();
+    var target = new BackupLocation(new ThrottledStore(location), environment);
+    return new Backup(store, target, environment, options, progress).runBackup();
   }
 
   private Report runBackup() {
-    StoreRetrier retrier = environment.createRetrier();
     var guard = new RestoreGuard(store, retrier);
     guard.checkNoUnconfirmedRestore();
     if (!metadata.mayHaveSegments()) {
@@ -136,69 +116,112 @@ public final class Backup {
           store.getUrl() + " has no segments to back up; check --store and --endpoint");
     }
     long versionFloor = guard.readVersionFloor();
-    BackupHead head = location.startRun(store.getUrl());
-    number = head.lastNumber();
-    startTime = retrier.call(store::getStoreTime);
+    SourceStore source = SourceStore.of(store, guard);
+    BackupHead head =
+        location.startRun(store.getUrl(), manifests -> checkSameStore(source, manifests));
     try {
-      return copySegments(head, versionFloor, retrier);
+      location.writeReserve(head);
+      return copySegments(head, versionFloor, source);
     } catch (StoreException failure) {
       // A later run aborts the uploads of this one.
       if (!failure.isTransient()) {
         location.checkLatestRun(head);
       }
+      location.discardRejectedRun(head, options.keptCount(), failure);
       throw failure;
     }
   }
 
-  private Report copySegments(BackupHead head, long versionFloor, StoreRetrier retrier) {
+  private void checkSameStore(SourceStore source, List<Blob> manifests) {
+    Manifest latest = new KeptBackups(location, manifests).findLatestManifest().orElse(null);
+    if (latest != null && !source.matchesBackup(latest, location, metadata)) {
+      String address = latest.source().address();
+      throw location.createOtherStoreError(
+          address.isEmpty() || address.equals(source.address())
+              ? "a store with another history"
+              : address,
+          source.address());
+    }
+  }
+
+  private Report copySegments(BackupHead head, long versionFloor, SourceStore source) {
+    Instant startTime = retrier.call(store::getStoreTime);
+    var kept = new KeptBackups(location, head.manifests());
+    var catalog = new CatalogTable(metadata);
+    var hasCatalog = new AtomicBoolean();
+    Set<Blob> listedBlobs = new HashSet<>();
     Set<String> segments = new ConcurrentSkipListSet<>();
-    Map<String, String> pointerEtags = new HashMap<>();
     environment.runInParallel(
-        () -> readPreviousBackup(head, versionFloor),
-        () -> hasCatalog = catalog.refreshEntries().isPresent(),
-        () -> pointerEtags.putAll(metadata.listPointerEtags()),
+        () -> listedBlobs.addAll(location.listBlobs()),
+        () ->
+            kept.findLatestManifest().stream()
+                .flatMap(manifest -> manifest.segments().stream())
+                .forEach(copy -> segments.add(copy.segment())),
+        () -> hasCatalog.set(catalog.refreshEntries().isPresent()),
+        () -> segments.addAll(metadata.listPointerEtags().keySet()),
         () -> segments.addAll(metadata.listKeys(PointerSettings.PREFIX, Backup::parseSettingsKey)));
-    segments.addAll(pointerEtags.keySet());
     segments.addAll(catalog.getEntries().keySet());
-    segments.addAll(previousCopies.keySet());
     progress.segmentCount.set(segments.size());
 
+    long number = head.lastNumber();
+    Map<String, Blob> reusableBlobs =
+        options.isFull() ? Map.of() : selectReusableBlobs(head, kept, listedBlobs);
+    var run =
+        new SegmentCopier.Run(number, startTime, versionFloor, options.isFull(), reusableBlobs);
+    var copier = new SegmentCopier(store, location, environment, run, progress, warnings::add);
     SortedMap<String, SegmentCopy> copies = new ConcurrentSkipListMap<>();
     SortedMap<String, String> errors = new ConcurrentSkipListMap<>();
     environment.forEachInParallel(
         segments,
         PARALLELISM,
         segment -> {
+          CatalogEntry announced =
+              hasCatalog.get() ? catalog.getEntry(segment) : CatalogEntry.createUnknown(segment);
           try {
-            updateCopy(segment, pointerEtags.get(segment))
+            copier
+                .copySegment(announced, kept.findLatestCopy(segment))
                 .ifPresent(copy -> copies.put(segment, copy));
           } catch (RoostException failure) {
             if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
               throw failure;
             }
-            Optional<SegmentCopy> previous = findIntactCopy(segment);
+            Optional<SegmentCopy> intact =
+                kept.streamCopies(segment).filter(copier::isCopyIntact).findFirst();
+            // A repair may need only those blobs of a damaged copy that are intact.
+            Optional<SegmentCopy> previous = intact.or(() -> kept.findLatestCopy(segment));
             previous.ifPresent(copy -> copies.put(segment, copy));
-            errors.put(segment, describeDamage(segment, failure, previous));
+            errors.put(segment, describeDamage(segment, failure, previous, intact.isPresent()));
           }
           progress.finishedCount.incrementAndGet();
         });
 
-    var manifest =
+    byte[] manifest =
         new Manifest(
-            startTime,
-            versionFloor,
-            StoreIdentity.readStoredNonces(store, retrier),
-            List.copyOf(copies.values()),
-            errors.keySet().stream().filter(segment -> !copies.containsKey(segment)).toList());
+                startTime,
+                versionFloor,
+                MetadataReader.ignoreCorruption(
+                        () -> StoreIdentity.readStoredNonces(store, retrier))
+                    .orElse(List.of()),
+                List.copyOf(copies.values()),
+                errors.keySet().stream().filter(segment -> !copies.containsKey(segment)).toList(),
+                source)
+            .encode();
+    progress.writtenBytes.addAndGet(manifest.length);
     BackupHead completed =
-        location.completeRun(head, writeBlob(manifest.encode()), options.keptCount());
+        location.completeRun(head, location.writeBlob(manifest, number), options.keptCount());
+    deleteOldBackups(completed, listedBlobs);
+    location.findHeadWarning().ifPresent(warnings::add);
+    long copiedCount =
+        copies.values().stream()
+            .filter(copy -> copy.streamBlobs().anyMatch(blob -> blob.backupNumber() == number))
+            .count();
     return new Report(
         number,
         startTime,
         copies.size(),
-        copiedCount.get(),
+        (int) copiedCount,
         List.copyOf(errors.values()),
-        deleteOldBackups(completed));
+        List.copyOf(warnings));
   }
 
   private static Optional<String> parseSettingsKey(String key) {
@@ -206,123 +229,38 @@ public final class Backup {
         .filter(SegmentNames::isValid);
   }
 
-  private void readPreviousBackup(BackupHead head, long versionFloor) {
-    listedBlobs.addAll(location.listBlobs());
-    long previousNumber =
-        head.manifests().isEmpty() ? 0 : head.manifests().getLast().backupNumber();
-    Optional<Manifest> previous =
-        previousNumber == 0
-            ? Optional.empty()
-            : MetadataReader.ignoreCorruption(
-                () -> location.readManifest(head.manifests().getLast()));
-    if (!options.isFull()) {
-      Stream.concat(
-              previous.stream().flatMap(Manifest::streamBlobs).filter(listedBlobs::contains),
-              listedBlobs.stream().filter(blob -> blob.backupNumber() > previousNumber))
-          .forEach(blob -> reusableBlobs.put(blob.hash(), blob));
-    }
-    // Only a confirmed restore, which raises the floor, lets a store lose segments or versions.
-    previous.filter(manifest -> manifest.versionFloor() == versionFloor).stream()
-        .flatMap(manifest -> manifest.segments().stream())
-        .forEach(copy -> previousCopies.put(copy.segment(), copy));
-  }
-
-  private Optional<SegmentCopy> findIntactCopy(String segment) {
-    return Optional.ofNullable(previousCopies.get(segment))
-        .filter(copy -> copy.streamBlobs().allMatch(listedBlobs::contains));
-  }
-
-  /** Returns empty if the segment never had a pointer. */
-  private Optional<SegmentCopy> updateCopy(String segment, @Nullable String pointerEtag) {
-    Optional<SegmentCopy> previous = findIntactCopy(segment).filter(_ -> !options.isFull());
-    if (previous.isPresent()
-        && previous.get().pointerEtag().equals(pointerEtag)
-        && previous.get().version() >= catalog.getVersion(segment)) {
-      return Optional.of(previous.get().withCompleteUntil(startTime));
-    }
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return copySegment(segment, previous);
-      } catch (RoostException failure) {
-        if (failure.getCode() != ErrorCode.VERSION_EXPIRED || attemptCount == MAX_ATTEMPT_COUNT) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  private Optional<SegmentCopy> copySegment(String segment, Optional<SegmentCopy> previous) {
-    StoredPointer stored = readPointer(segment);
-    Pointer pointer = stored.pointer();
-    SegmentCopy known = previousCopies.get(segment);
-    if (known != null && known.version() > pointer.getVersion()) {
-      throw new RoostException(
-          ErrorCode.CORRUPT_DATA,
-          "the store has lost version %d; if it was restored, run `roost rebuild-catalog --restored`"
-              .formatted(known.version()));
-    }
-    String etag = stored.etag();
-    if (etag == null) {
-      return Optional.empty();
-    }
-    // The object comes first, because only it can be collected.
-    SegmentVersion data = pointer.getData();
-    Blob object = data == null ? null : copyObject(data);
-    var history =
-        new HistoryCopier(store, location, environment, pack -> writeBlob(pack.encode()), pointer);
-    previous.ifPresent(history::continueCopy);
-    SegmentCopy copy = history.finishCopy(etag, startTime, object);
-    copiedCount.incrementAndGet();
-    return Optional.of(copy);
-  }
-
-  /** A complete catalog covers every acknowledged version, so it is evidence enough. */
-  private StoredPointer readPointer(String segment) {
-    CatalogEntry announced =
-        hasCatalog ? catalog.getEntry(segment) : CatalogEntry.createUnknown(segment);
-    StoredPointer stored = metadata.readPointer(segment);
-    return announced.matchesEtag(stored.etag())
-        ? stored
-        : new PointerVerifier(metadata, environment.executor())
-            .readPointer(segment, () -> announced, PointerVerifier.Scope.SETTINGS)
-            .stored();
-  }
-
-  private Blob copyObject(SegmentVersion data) {
-    Blob blob = Blob.of(data, number);
-    Blob reusable = reusableBlobs.get(blob.hash());
-    if (reusable != null && reusable.length() == blob.length()) {
-      return reusable;
-    }
-    objectCopier.copyObject(store, data, location.getStore(), blob.getKey());
-    progress.writtenBytes.addAndGet(blob.length());
-    return blob;
-  }
-
-  private Blob writeBlob(byte[] content) {
-    progress.writtenBytes.addAndGet(content.length);
-    return location.writeBlob(content, number);
+  private static Map<String, Blob> selectReusableBlobs(
+      BackupHead head, KeptBackups kept, Set<Blob> listedBlobs) {
+    Map<String, Blob> blobs = new HashMap<>();
+    Stream.concat(
+            kept.findLatestManifest().stream().flatMap(Manifest::streamBlobs),
+            listedBlobs.stream().filter(head::isResumable))
+        .forEach(blob -> blobs.put(blob.hash(), blob));
+    return blobs;
   }
 
   private static String describeDamage(
-      String segment, RoostException failure, Optional<SegmentCopy> previous) {
+      String segment, RoostException failure, Optional<SegmentCopy> previous, boolean isIntact) {
     return "segment %s: %s; the backup %s"
         .formatted(
             segment,
             failure.getMessage(),
             previous
                 .map(copy ->
-                    "keeps its version %d of %s".formatted(copy.version(), copy.completeUntil()))
+                    "keeps its version %d of %s%s"
+                        .formatted(
+                            copy.version(),
+                            copy.completeUntil(),
+                            isIntact ? "" : ", which is damaged too"))
                 .orElse("lacks it"));
   }
 
   /** The backup is complete either way, and the next one repeats this step. */
-  private List<String> deleteOldBackups(BackupHead completed) {
+  private void deleteOldBackups(BackupHead completed, Set<Blob> listedBlobs) {
     try {
       location.deleteUnusedBlobs(completed, listedBlobs);
-      return List.of();
     } catch (RoostException failure) {
-      return List.of("the data of old backups was not deleted: " + failure.getMessage());
+      warnings.add("the data of old backups was not deleted: " + failure.getMessage());
     }
   }
 }

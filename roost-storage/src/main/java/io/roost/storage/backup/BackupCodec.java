@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -15,9 +16,12 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
-/** The envelope of a backup's metadata: a format version, the fields and their SHA-256. */
+/**
+ * The envelope of a backup's metadata: a format version, the fields and their SHA-256. A decoder
+ * ignores fields after those that it knows.
+ */
 final class BackupCodec {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
   private static final int DIGEST_LENGTH = 32;
 
   interface FieldWriter {
@@ -32,10 +36,11 @@ final class BackupCodec {
 
   static byte[] encode(FieldWriter writer) {
     var bytes = new ByteArrayOutputStream();
-    try (var output = new DataOutputStream(bytes)) {
+    MessageDigest digest = createDigest();
+    try (var output = new DataOutputStream(new DigestOutputStream(bytes, digest))) {
       output.writeInt(FORMAT_VERSION);
       writer.writeFields(output);
-      output.write(computeDigest(bytes.toByteArray()));
+      output.write(digest.digest());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -44,8 +49,9 @@ final class BackupCodec {
 
   static <T> T decode(String key, byte[] bytes, FieldReader<T> reader) {
     int bodyLength = Math.max(0, bytes.length - DIGEST_LENGTH);
-    byte[] digest = computeDigest(Arrays.copyOf(bytes, bodyLength));
-    if (!Arrays.equals(digest, Arrays.copyOfRange(bytes, bodyLength, bytes.length))) {
+    MessageDigest digest = createDigest();
+    digest.update(bytes, 0, bodyLength);
+    if (!Arrays.equals(digest.digest(), Arrays.copyOfRange(bytes, bodyLength, bytes.length))) {
       throw createCorruptionError(key, bytes);
     }
     try (var input = new DataInputStream(new ByteArrayInputStream(bytes, 0, bodyLength))) {
@@ -71,7 +77,7 @@ final class BackupCodec {
 
   /** Returns the first 128 bits of the SHA-256 in hexadecimal. */
   static String computeHash(byte[] bytes) {
-    return HexFormat.of().formatHex(computeDigest(bytes), 0, DIGEST_LENGTH / 2);
+    return HexFormat.of().formatHex(createDigest().digest(bytes), 0, DIGEST_LENGTH / 2);
   }
 
   static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {
@@ -80,7 +86,9 @@ final class BackupCodec {
   }
 
   static byte[] readBytes(DataInputStream input) throws IOException {
-    return input.readNBytes(input.readInt());
+    byte[] bytes = new byte[input.readInt()];
+    input.readFully(bytes);
+    return bytes;
   }
 
   static <T> List<T> readList(DataInputStream input, FieldReader<T> reader) throws IOException {
@@ -91,9 +99,9 @@ final class BackupCodec {
     return List.copyOf(items);
   }
 
-  private static byte[] computeDigest(byte[] bytes) {
+  private static MessageDigest createDigest() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException missing) {
       throw new IllegalStateException("the Java runtime lacks SHA-256", missing);
     }

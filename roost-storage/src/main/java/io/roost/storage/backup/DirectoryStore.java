@@ -23,6 +23,7 @@ import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public Optional<StoredObject> get(String key) {
-    return runOperation(
+    return runRead(
         key,
         () -> {
           try {
@@ -98,7 +99,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void getRange(String key, long offset, MemorySegment destination) {
-    runOperation(
+    runRead(
         key,
         () -> {
           try (FileChannel channel = FileChannel.open(root.resolve(key))) {
@@ -233,8 +234,12 @@ public final class DirectoryStore implements ObjectStore {
 
   private String writeFile(String key, byte[] content) throws IOException {
     String uploadId = createUpload(key);
-    Files.write(uploads.resolve(uploadId), content);
-    completeUpload(key, uploadId, List.of());
+    try {
+      Files.write(uploads.resolve(uploadId), content);
+      completeUpload(key, uploadId, List.of());
+    } finally {
+      abortUpload(key, uploadId);
+    }
     return BackupCodec.computeHash(content);
   }
 
@@ -277,6 +282,19 @@ public final class DirectoryStore implements ObjectStore {
   private static void syncFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
+    }
+  }
+
+  /** An error after the file was opened, such as EIO, is retried like that of any other store. */
+  private <T> T runRead(String key, FileOperation<T> read) {
+    try {
+      return runOperation(key, read);
+    } catch (StoreException failure) {
+      if (failure.getCause() instanceof IOException cause
+          && !(cause instanceof FileSystemException)) {
+        throw new StoreException(Kind.UNAVAILABLE, String.valueOf(failure.getMessage()), cause);
+      }
+      throw failure;
     }
   }
 

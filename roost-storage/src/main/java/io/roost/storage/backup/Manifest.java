@@ -3,7 +3,9 @@ package io.roost.storage.backup;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,7 +22,19 @@ record Manifest(
     long versionFloor,
     List<String> storeNonces,
     List<SegmentCopy> segments,
-    List<String> omittedSegments) {
+    List<String> omittedSegments,
+    SourceStore source) {
+  /** The length of the start of a blob that {@link #matchesPrefix} needs. */
+  static final int PREFIX_LENGTH = Integer.BYTES + Long.BYTES + 1;
+
+  /**
+   * Tells a manifest from other blobs. An object starts with its magic number, and a pack has a
+   * letter of its first key where a manifest has the highest byte of its floor.
+   */
+  static boolean matchesPrefix(byte[] prefix) {
+    return ByteBuffer.wrap(prefix).getInt() == BackupCodec.FORMAT_VERSION
+        && prefix[PREFIX_LENGTH - 1] == 0;
+  }
 
   Stream<Blob> streamBlobs() {
     return segments.stream().flatMap(SegmentCopy::streamBlobs);
@@ -36,16 +50,31 @@ record Manifest(
         segment.write(output);
       }
       writeStrings(output, omittedSegments);
+      output.writeUTF(source.address());
+      output.writeUTF(source.originId());
+      for (SegmentCopy segment : segments) {
+        output.writeLong(segment.versionFloor());
+      }
     });
   }
 
   static Manifest read(DataInputStream input) throws IOException {
-    return new Manifest(
-        Instant.ofEpochMilli(input.readLong()),
-        input.readLong(),
-        BackupCodec.readList(input, fields -> fields.readUTF()),
-        BackupCodec.readList(input, SegmentCopy::read),
-        BackupCodec.readList(input, fields -> fields.readUTF()));
+    Instant startTime = Instant.ofEpochMilli(input.readLong());
+    long versionFloor = input.readLong();
+    List<String> storeNonces = BackupCodec.readList(input, fields -> fields.readUTF());
+    List<SegmentCopy> segments =
+        new ArrayList<>(
+            BackupCodec.readList(input, fields -> SegmentCopy.read(fields, versionFloor)));
+    List<String> omittedSegments = BackupCodec.readList(input, fields -> fields.readUTF());
+    SourceStore source = SourceStore.UNKNOWN;
+    // The manifests of release 0.6.0 end here.
+    if (input.available() > 0) {
+      source = new SourceStore(input.readUTF(), input.readUTF());
+      for (int index = 0; index < segments.size(); index++) {
+        segments.set(index, segments.get(index).withVersionFloor(input.readLong()));
+      }
+    }
+    return new Manifest(startTime, versionFloor, storeNonces, segments, omittedSegments, source);
   }
 
   private static void writeStrings(DataOutputStream output, List<String> strings)

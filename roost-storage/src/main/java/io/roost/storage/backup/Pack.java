@@ -1,6 +1,9 @@
 package io.roost.storage.backup;
 
+import io.roost.storage.metadata.HistoryKeyKind;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -9,7 +12,24 @@ import java.util.List;
 record Pack(List<Entry> entries) {
   /** One key of the source store. Only an auxiliary key has an {@code etag}. */
   @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
-  record Entry(String key, String etag, byte[] content) {}
+  record Entry(String key, String etag, byte[] content) {
+    boolean isIntact(String segment) {
+      return MetadataReader.ignoreCorruption(
+              () -> HistoryKeyKind.verifyContent(segment, key, content))
+          .isPresent();
+    }
+  }
+
+  /** Returns the entries other than a tail pack's pointer. */
+  List<Entry> listHistoryEntries() {
+    return entries.stream().filter(entry -> entry.key().startsWith(VersionRecord.PREFIX)).toList();
+  }
+
+  List<Entry> listHistoryEntries(HistoryKeyKind.Lookup lookup) {
+    return listHistoryEntries().stream()
+        .filter(entry -> HistoryKeyKind.of(entry.key()).getLookup() == lookup)
+        .toList();
+  }
 
   /** Decodes the pointer of a tail pack, which is its last entry. */
   Pointer decodePointer(String segment) {

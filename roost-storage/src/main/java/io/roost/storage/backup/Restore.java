@@ -1,5 +1,7 @@
 package io.roost.storage.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -7,6 +9,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.RestoreAudit;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
@@ -15,7 +18,10 @@ import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreRetrier;
+import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -30,9 +36,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the first write marks the store as being restored from one manifest, and the last
  * replaces that mark with the version floor. In between, servers and publishers refuse the store,
- * and any number of runs may write the same content.
+ * and any number of runs may write the same content. Afterward a run only repeats the report, and
+ * only while no segment has changed.
  */
 public final class Restore {
+  /** Holds the restore's id, which its last write removes from the version floor's key. */
+  private static final String ID_KEY = "guard/restore-id";
+
   /**
    * The settings of a run.
    *
@@ -59,19 +69,22 @@ public final class Restore {
    * @param versionFloor the number of each segment's next version
    * @param omittedSegments those that were damaged when the backup was taken, or are so in the
    *     backup
+   * @param warnings damage at the location that did not affect the restore
    */
   public record Report(
       long number,
       Instant startTime,
       long versionFloor,
       List<RestoredSegment> segments,
-      List<String> omittedSegments) {}
+      List<String> omittedSegments,
+      List<String> warnings) {}
 
   private final ConditionCheckingStore store;
   private final BackupLocation location;
   private final StorageEnvironment environment;
   private final TransferProgress progress;
   private final RestoreGuard guard;
+  private final MetadataReader metadata;
 
   private Restore(
       ObjectStore store,
@@ -82,6 +95,7 @@ public final class Restore {
     this.location = new BackupLocation(new ThrottledStore(location), environment);
     this.environment = environment;
     this.progress = progress;
+    this.metadata = new MetadataReader(this.store, environment.createRetrier());
     this.guard = new RestoreGuard(this.store, environment.createRetrier());
   }
 
@@ -97,6 +111,13 @@ public final class Restore {
 
   private Report runRestore(Options options) {
     Optional<String> interruptedId = guard.findRunningRestore();
+    StoreRetrier retrier = environment.createRetrier();
+    if (interruptedId.isEmpty()) {
+      Optional<Report> repeated = repeatReport(options);
+      if (repeated.isPresent()) {
+        return repeated.get();
+      }
+    }
     Blob manifestBlob = selectManifest(options.number(), interruptedId);
     Manifest manifest = location.readManifest(manifestBlob);
     String restoreId = getRestoreId(manifestBlob);
@@ -104,9 +125,9 @@ public final class Restore {
       checkEmpty();
       guard.beginRestore(restoreId);
     }
+    var _ = store.tryPut(ID_KEY, restoreId.getBytes(UTF_8), WriteCondition.IF_ABSENT, retrier);
 
-    Set<String> finished =
-        new MetadataReader(store, environment.createRetrier()).listPointerEtags().keySet();
+    Set<String> finished = metadata.listPointerEtags().keySet();
     var restorer = new SegmentRestorer(store, location, environment, progress);
     SortedMap<String, CatalogEntry> entries = new ConcurrentSkipListMap<>();
     SortedMap<String, RestoredSegment> restored = new ConcurrentSkipListMap<>();
@@ -120,7 +141,10 @@ public final class Restore {
         Backup.PARALLELISM,
         copy -> {
           try {
-            StoredPointer stored = restorer.restoreSegment(copy, finished.contains(copy.segment()));
+            StoredPointer stored =
+                finished.contains(copy.segment())
+                    ? restorer.readFinishedSegment(copy)
+                    : restorer.restoreSegment(copy);
             if (copy.version() > 0) {
               entries.put(copy.segment(), stored.toCatalogEntry());
             }
@@ -144,17 +168,85 @@ public final class Restore {
                   damage.get(damage.firstKey())));
     }
 
-    new CatalogWriter(store, environment)
-        .createCatalog(entries.values(), () -> guard.findRunningRestore().isPresent());
+    writeCatalog(entries.values());
     long versionFloor =
         guard.endRestore(manifest.versionFloor(), manifest.storeNonces(), environment);
-    new RestoreAudit(store, environment.createRetrier()).recordDamage(versionFloor, List.of());
+    return finishReport(manifestBlob, manifest, versionFloor, restored);
+  }
+
+  /** An interrupted run may have completed the catalog without the segments that it skipped. */
+  private void writeCatalog(Collection<CatalogEntry> entries) {
+    var writer = new CatalogWriter(store, environment);
+    writer.createCatalog(entries, () -> guard.findRunningRestore().isPresent());
+    var catalog = new CatalogTable(metadata);
+    var _ = catalog.refreshEntries();
+    List<CatalogEntry> missing =
+        entries.stream()
+            .filter(entry -> catalog.getVersion(entry.segment()) < entry.version())
+            .toList();
+    if (!missing.isEmpty()) {
+      writer.announceEntries(missing);
+    }
+  }
+
+  /** Returns the report of a finished restore of the same backup, unless the store has changed. */
+  private Optional<Report> repeatReport(Options options) {
+    Long number = options.number();
+    String restoreId =
+        metadata.readObject(ID_KEY, object -> new String(object.content(), UTF_8)).orElse(null);
+    if (restoreId == null) {
+      return Optional.empty();
+    }
+    Blob manifestBlob =
+        location.listManifests().stream()
+            .filter(blob -> getRestoreId(blob).equals(restoreId))
+            .filter(blob -> number == null || number == blob.backupNumber())
+            .findAny()
+            .orElse(null);
+    if (manifestBlob == null) {
+      return Optional.empty();
+    }
+    Manifest manifest = location.readManifest(manifestBlob);
+    Set<String> segments = metadata.listPointerEtags().keySet();
+    SortedMap<String, RestoredSegment> restored = new ConcurrentSkipListMap<>();
+    environment.forEachInParallel(
+        manifest.segments().stream().filter(copy -> segments.contains(copy.segment())).toList(),
+        Backup.PARALLELISM,
+        copy -> {
+          Pointer pointer = metadata.readPointer(copy.segment()).pointer();
+          if (pointer.getVersion() == copy.version()) {
+            restored.put(copy.segment(), describeSegment(copy, pointer));
+          }
+        });
+    long versionFloor = guard.readVersionFloor();
+    boolean isWhole = restored.size() == manifest.segments().size();
+    return versionFloor > 0
+            && restored.size() == segments.size()
+            && (isWhole || options.skipsDamaged())
+        ? Optional.of(finishReport(manifestBlob, manifest, versionFloor, restored))
+        : Optional.empty();
+  }
+
+  private Report finishReport(
+      Blob manifestBlob,
+      Manifest manifest,
+      long versionFloor,
+      SortedMap<String, RestoredSegment> restored) {
+    var audit = new RestoreAudit(store, environment.createRetrier());
+    if (!audit.isRecorded()) {
+      audit.recordDamage(versionFloor, List.of());
+    }
+    Stream<String> skippedSegments =
+        manifest.segments().stream()
+            .map(SegmentCopy::segment)
+            .filter(segment -> !restored.containsKey(segment));
     return new Report(
         manifestBlob.backupNumber(),
         manifest.startTime(),
         versionFloor,
         List.copyOf(restored.values()),
-        Stream.concat(manifest.omittedSegments().stream(), damage.keySet().stream()).toList());
+        Stream.concat(manifest.omittedSegments().stream(), skippedSegments).toList(),
+        location.findHeadWarning().stream().toList());
   }
 
   private Blob selectManifest(@Nullable Long number, Optional<String> interruptedId) {

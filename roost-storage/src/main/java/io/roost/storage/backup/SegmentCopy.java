@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One segment in a {@link Manifest}.
  *
+ * @param versionFloor the store's when the copy was taken, which may precede its manifest's
  * @param completeUntil the copy holds every load that was acknowledged before this time
  * @param object the current version's, or null for a tombstone or version 0
  * @param tailPack the pointer, and the entries that fill no pack yet
@@ -20,33 +21,32 @@ import org.jspecify.annotations.Nullable;
 record SegmentCopy(
     String segment,
     long version,
-    String pointerEtag,
+    long versionFloor,
     Instant completeUntil,
     @Nullable Blob object,
     Blob tailPack,
     List<Blob> versionPacks,
     List<Blob> auxiliaryPacks) {
 
-  SegmentCopy withCompleteUntil(Instant time) {
+  SegmentCopy withVersionFloor(long floor) {
     return new SegmentCopy(
-        segment, version, pointerEtag, time, object, tailPack, versionPacks, auxiliaryPacks);
+        segment, version, floor, completeUntil, object, tailPack, versionPacks, auxiliaryPacks);
   }
 
-  /** Returns the packs. Of two entries with one key, the later one is the newer. */
-  List<Blob> listPacks() {
-    return Stream.of(versionPacks, auxiliaryPacks, List.of(tailPack))
-        .flatMap(List::stream)
-        .toList();
+  /** Returns the packs before the tail. Of two entries with one key, the later one is the newer. */
+  List<Blob> listFullPacks() {
+    return Stream.concat(versionPacks.stream(), auxiliaryPacks.stream()).toList();
   }
 
   Stream<Blob> streamBlobs() {
-    return Stream.concat(Stream.ofNullable(object), listPacks().stream());
+    return Stream.concat(
+        Stream.ofNullable(object), Stream.concat(listFullPacks().stream(), Stream.of(tailPack)));
   }
 
   void write(DataOutputStream output) throws IOException {
     output.writeUTF(segment);
     output.writeLong(version);
-    output.writeUTF(pointerEtag);
+    output.writeUTF(""); // Release 0.6.0 stored the ETag of the pointer here.
     output.writeLong(completeUntil.toEpochMilli());
     output.writeBoolean(object != null);
     if (object != null) {
@@ -57,11 +57,14 @@ record SegmentCopy(
     Blob.writeList(output, auxiliaryPacks);
   }
 
-  static SegmentCopy read(DataInputStream input) throws IOException {
+  static SegmentCopy read(DataInputStream input, long versionFloor) throws IOException {
+    String segment = input.readUTF();
+    long version = input.readLong();
+    var _ = input.readUTF();
     return new SegmentCopy(
-        input.readUTF(),
-        input.readLong(),
-        input.readUTF(),
+        segment,
+        version,
+        versionFloor,
         Instant.ofEpochMilli(input.readLong()),
         input.readBoolean() ? Blob.read(input) : null,
         Blob.read(input),

@@ -9,6 +9,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.metadata.CombinedLoads;
+import io.roost.storage.metadata.HistoryKeyKind;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.LoadKeyRange;
@@ -25,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Writes segments of a backup to a store that is being restored. Blocking and thread-safe.
@@ -34,7 +37,6 @@ import java.util.concurrent.Semaphore;
  */
 final class SegmentRestorer {
   private static final int PARALLELISM = 128;
-  private static final int PACK_PARALLELISM = 8;
 
   private final ObjectStore store;
   private final BackupLocation location;
@@ -56,25 +58,23 @@ final class SegmentRestorer {
     this.progress = progress;
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
-    this.objectCopier = new ObjectCopier(environment);
+    this.objectCopier = new ObjectCopier(environment, location.getBuffers());
   }
 
-  /**
-   * Returns the restored pointer.
-   *
-   * @param hasPointer whether an interrupted run has finished this segment
-   */
-  StoredPointer restoreSegment(SegmentCopy copy, boolean hasPointer) {
-    Pack tail = location.readPack(copy.tailPack());
+  /** Returns the pointer that an interrupted run has restored. */
+  StoredPointer readFinishedSegment(SegmentCopy copy) {
+    // Damage of the backup since then does not affect the segment.
+    return MetadataReader.ignoreCorruption(() -> location.readTail(copy))
+        .map(tail -> readRestoredPointer(tail.decodePointer(copy.segment())))
+        .orElseGet(() -> metadata.readPointer(copy.segment()));
+  }
+
+  /** Returns the restored pointer. */
+  StoredPointer restoreSegment(SegmentCopy copy) {
+    Pack tail = location.readTail(copy);
     Pointer pointer = tail.decodePointer(copy.segment());
-    if (hasPointer) {
-      return readRestoredPointer(pointer);
-    }
     // Nothing is written of a segment that is damaged in the backup, so it can be created again.
-    environment.forEachInParallel(
-        copy.listPacks().stream().filter(blob -> !blob.equals(copy.tailPack())).toList(),
-        PACK_PARALLELISM,
-        location::readPack);
+    location.verifyPacks(copy.listFullPacks());
     restoreObject(copy, pointer);
     restoreHistory(copy, tail, pointer);
     try {
@@ -119,14 +119,16 @@ final class SegmentRestorer {
   }
 
   private void restoreHistory(SegmentCopy copy, Pack tail, Pointer pointer) {
-    List<Pack.Entry> tailEntries = tail.entries().subList(0, tail.entries().size() - 1);
-    boolean hasCombinedLoads = restoreEntries(tailEntries, pointer);
+    var hasCombinedLoads = new AtomicBoolean();
+    Consumer<Pack> restorer =
+        pack -> {
+          if (restoreEntries(pack.listHistoryEntries(), pointer)) {
+            hasCombinedLoads.set(true);
+          }
+        };
     // Newest first, because the first write of an auxiliary key wins.
-    for (Blob blob : copy.listPacks().reversed()) {
-      if (!blob.equals(copy.tailPack())) {
-        hasCombinedLoads |= restoreEntries(location.readPack(blob).entries(), pointer);
-      }
-    }
+    restorer.accept(tail);
+    copy.listFullPacks().reversed().forEach(blob -> location.visitPack(blob, restorer));
     for (VersionGaps.Range gap : pointer.gaps().ranges()) {
       if (gap.lastVersion() < pointer.getVersion()) {
         VersionRecord skipped = VersionRecord.createSkipped(copy.segment(), gap.firstVersion());
@@ -134,7 +136,7 @@ final class SegmentRestorer {
       }
     }
     new EvidenceWriter(store, environment).recordRestoredPointer(pointer);
-    if (hasCombinedLoads) {
+    if (hasCombinedLoads.get()) {
       restoreLoadIndex(pointer);
     }
   }
@@ -145,7 +147,7 @@ final class SegmentRestorer {
     boolean hasCombinedLoads = false;
     for (Pack.Entry entry : entries) {
       objects.put(entry.key(), entry.content());
-      if (HistoryKeys.isRecordKey(entry.key())) {
+      if (HistoryKeyKind.of(entry.key()) == HistoryKeyKind.RECORD) {
         VersionRecord record = VersionRecord.decode(entry.key(), entry.content());
         if (!record.isReconstructed() && pointer.findRecord(record.version()).isEmpty()) {
           objects.put(VersionRecord.getLoadKey(record.segment(), record.loadId()), entry.content());

@@ -270,7 +270,8 @@ public final class PointerVerifier {
             && !evidence.isHistoryComplete();
     return hasOrphanedObject
             || hasUnrecordedSuccessor
-            || listing.provesReplacement(pointer.getVersion(), pointer.getData(), pointer.gaps())
+            || listing.provesReplacement(
+                pointer.getVersion(), pointer.getData(), pointer.gaps(), evidence.announced())
             || listing.getMaxEpoch() > pointer.epoch()
         ? Optional.of(
             "the objects under %s and their marks reach version %d and epoch %d"

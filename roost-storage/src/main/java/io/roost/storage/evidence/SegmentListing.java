@@ -2,11 +2,13 @@ package io.roost.storage.evidence;
 
 import io.roost.storage.ObjectKey;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.metadata.VersionGaps;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,15 @@ public record SegmentListing(List<ObjectKey> objects, long markedVersion) {
   public boolean lacksObject(@Nullable SegmentVersion data) {
     return data != null
         && objects.stream().map(ObjectKey::format).noneMatch(data.getObjectKey()::equals);
+  }
+
+  /**
+   * As below, unless {@code announced}, the entry of a complete catalog, is still that version. Its
+   * object was then lost and not collected, since no later version was ever acknowledged.
+   */
+  public boolean provesReplacement(
+      long version, @Nullable SegmentVersion data, VersionGaps gaps, CatalogEntry announced) {
+    return provesReplacement(version, Objects.equals(data, announced.data()) ? null : data, gaps);
   }
 
   /**

@@ -12,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,6 @@ public final class IdIndex {
 
   /** Bounds the ids in memory, and those of a block. */
   private static final long MAX_BATCH_ID_COUNT = 4 << 20;
-
-  private static final Pattern ID_COUNT = Pattern.compile("[+-](\\d{1,10}):\\p{XDigit}{8}");
 
   /** The versions from the first to the last, and the block that covers exactly them, if any. */
   public record Span(long firstVersion, long lastVersion, @Nullable IdIndexBlock block) {}
@@ -124,7 +121,7 @@ public final class IdIndex {
         environment.mapInParallel(versions, PARALLELISM, this::readRecord);
     for (int start = 0, end = 0; start < records.size(); start = end) {
       for (long idCount = 0; end < records.size() && idCount < MAX_BATCH_ID_COUNT; end++) {
-        idCount += countIds(records.get(end));
+        idCount += UpdateIds.countIds(records.get(end));
       }
       List<VersionRecord> batch = records.subList(start, end);
       if (!consumer.test(environment.mapInParallel(batch, PARALLELISM, this::readVersion))) {
@@ -136,17 +133,6 @@ public final class IdIndex {
   private VersionRecord readRecord(long version) {
     return MetadataReader.ignoreCorruption(() -> metadata.readRecordOrLost(pointer, version))
         .orElseGet(() -> VersionRecord.createLost(pointer.segment(), version));
-  }
-
-  /** Returns an upper bound of the ids that are stored for {@code record}. */
-  public static long countIds(VersionRecord record) {
-    return ID_COUNT
-        .matcher(
-            record.notes().getOrDefault(VersionKind.UPDATE_NOTE, "")
-                + record.notes().getOrDefault(CombinedLoads.NOTE, ""))
-        .results()
-        .mapToLong(match -> Math.min(Long.parseLong(match.group(1)), UpdateIds.MAX_ID_COUNT))
-        .sum();
   }
 
   private Version readVersion(VersionRecord record) {

@@ -280,6 +280,11 @@ public final class MetadataReader {
     return retrier.readVerified(store, view -> view.get(key).map(decoder));
   }
 
+  /** As {@link #readObject}, with {@link ObjectStore#downloadContent}. */
+  <T> Optional<T> readLargeObject(String key, Function<byte[], T> decoder) {
+    return retrier.readVerified(() -> store.downloadContent(key).map(decoder));
+  }
+
   /**
    * Returns the segment of a pointer, settings or object key, unless Roost cannot have written it.
    */

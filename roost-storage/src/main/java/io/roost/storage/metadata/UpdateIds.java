@@ -20,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -47,6 +48,14 @@ public record UpdateIds(
   private static final long NO_STAMPS = 1;
 
   private static final Pattern KEY_PATTERN = Pattern.compile(".*/(\\d{1,18})-\\p{XDigit}{16}");
+
+  /** The stored bytes of an id and its stamp, their decoded form, and a backup's copies. */
+  private static final int BUFFER_BYTES_PER_ID = 48;
+
+  /** From this count, parallel reads on a slow link could exceed the timeout of a whole request. */
+  private static final int MIN_LARGE_ID_COUNT = 1 << 13;
+
+  private static final Pattern ID_COUNT = Pattern.compile("[+-](\\d{1,10}):\\p{XDigit}{8}");
 
   /** One load of a combined version. */
   public record Load(String source, UpdateIds ids) {}
@@ -100,6 +109,34 @@ public record UpdateIds(
 
   public static String getKey(String segment, long version, long nonce) {
     return getPrefix(segment, version) + HexFormat.of().toHexDigits(nonce);
+  }
+
+  /** Returns the key of the ids of {@code update}, which is {@link #isStoredFor} them. */
+  public static String getKey(VersionRecord update) {
+    return getKey(update.segment(), update.version(), requireNonNull(update.data()).nonce());
+  }
+
+  /** Returns whether the publisher of {@code record} stored ids. They may have expired since. */
+  public static boolean isStoredFor(VersionRecord record) {
+    return !VersionKind.OVERWRITE.matchesRecord(record)
+        && !record.isDeleted()
+        && record.notes().containsKey(HistoryLinks.NOTE);
+  }
+
+  /** Returns an upper bound of the ids that are stored for {@code record}. */
+  public static long countIds(VersionRecord record) {
+    return ID_COUNT
+        .matcher(
+            record.notes().getOrDefault(VersionKind.UPDATE_NOTE, "")
+                + record.notes().getOrDefault(CombinedLoads.NOTE, ""))
+        .results()
+        .mapToLong(match -> Math.min(Long.parseLong(match.group(1)), MAX_ID_COUNT))
+        .sum();
+  }
+
+  /** Returns the heap that verifying and copying the ids of {@code record} can take. */
+  public static long estimateBufferBytes(VersionRecord record) {
+    return countIds(record) * BUFFER_BYTES_PER_ID;
   }
 
   /** Returns the prefix of the keys of all attempts at {@code version}. */
@@ -180,20 +217,44 @@ public record UpdateIds(
   /**
    * Returns the ids of the update that {@code record} describes.
    *
-   * @throws RoostException {@code version_expired} if they were collected
+   * @throws RoostException {@code version_expired} if they were collected or declared lost
    */
   public static UpdateIds readIds(MetadataReader metadata, VersionRecord record) {
     // Release b4ced8b wrote neither links nor ids.
     if (!record.notes().containsKey(HistoryLinks.NOTE)) {
       return new UpdateIds(Optional.empty(), Optional.empty(), Optional.empty(), List.of());
     }
-    String key = getKey(record.segment(), record.version(), requireNonNull(record.data()).nonce());
-    return metadata
-        .readObject(key, object -> decodeIds(key, object.content()))
+    String key = getKey(record);
+    return readKept(metadata, record, bytes -> decodeIds(key, bytes))
+        .orElseThrow(() -> createExpiryError(record))
         .orElseThrow(() ->
-            record.version() < UpdateMarker.FIRST_KEPT.readVersion(metadata, record.segment())
-                ? createExpiryError(record)
-                : RecordDecoder.createCorruptionError(key, "it is missing"));
+            new RoostException(
+                ErrorCode.VERSION_EXPIRED,
+                "the load's start version or as_of is older than the kept updates of %s: a repair has declared the ids of version %d lost"
+                    .formatted(record.segment(), record.version())));
+  }
+
+  /** Returns the verified bytes of the ids of {@code update}, or empty if they were collected. */
+  public static Optional<byte[]> readContent(MetadataReader metadata, VersionRecord update) {
+    return readKept(
+        metadata,
+        update,
+        bytes -> HistoryKeyKind.verifyContent(update.segment(), getKey(update), bytes));
+  }
+
+  /** Returns empty if the ids were collected, and fails if they are missing for another reason. */
+  private static <T> Optional<T> readKept(
+      MetadataReader metadata, VersionRecord update, Function<byte[], T> decoder) {
+    String key = getKey(update);
+    Optional<T> result =
+        countIds(update) >= MIN_LARGE_ID_COUNT
+            ? metadata.readLargeObject(key, decoder)
+            : metadata.readObject(key, object -> decoder.apply(object.content()));
+    if (result.isEmpty()
+        && update.version() >= UpdateMarker.FIRST_KEPT.readVersion(metadata, update.segment())) {
+      throw RecordDecoder.createCorruptionError(key, "it is missing");
+    }
+    return result;
   }
 
   /** Returns the error of a load that needs the collected ids of {@code record}. */
@@ -204,13 +265,17 @@ public record UpdateIds(
             .formatted(record.segment(), record.version()));
   }
 
-  private static UpdateIds decodeIds(String key, byte[] bytes) {
+  /** Returns empty for the content of {@link HistoryKeyKind#encodeLoss}. */
+  static Optional<UpdateIds> decodeIds(String key, byte[] bytes) {
     return RecordDecoder.decode(
         Format.UPDATE_IDS,
         key,
         bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
+          if (!decoder.hasRemaining()) {
+            return Optional.empty();
+          }
           UpdateIds sum = readChange(decoder);
           List<String> sources = new ArrayList<>();
           List<Load> loads = new ArrayList<>();
@@ -221,7 +286,7 @@ public record UpdateIds(
             }
             loads.add(new Load(sources.get(sourceIndex), readChange(decoder)));
           }
-          return new UpdateIds(sum.added, sum.removed, sum.stamps, loads);
+          return Optional.of(new UpdateIds(sum.added, sum.removed, sum.stamps, loads));
         });
   }
 

@@ -33,7 +33,7 @@ public enum UpdateMarker {
   public long readVersion(MetadataReader metadata, String segment) {
     String key = getKey(segment);
     return MetadataReader.ignoreCorruption(
-            () -> metadata.readObject(key, object -> decodeVersion(key, object)))
+            () -> metadata.readObject(key, object -> decodeVersion(key, object.content())))
         .flatMap(Function.identity())
         .orElse(1L);
   }
@@ -61,11 +61,11 @@ public enum UpdateMarker {
             });
   }
 
-  private static long decodeVersion(String key, StoredObject object) {
+  public static long decodeVersion(String key, byte[] bytes) {
     return RecordDecoder.decode(
         Format.UPDATE_MARKER,
         key,
-        object.content(),
+        bytes,
         decoder -> {
           RecordDecoder.checkField("key", decoder.readString(), key);
           return decoder.readVarint();

@@ -5,7 +5,6 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
-import io.roost.storage.metadata.IdIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
@@ -206,7 +205,7 @@ final class EventReader {
         record.isRepair()
             ? pointer.gaps().roundDown(VersionKind.findRollbackTarget(record).orElse(predecessor))
             : predecessor,
-        IdIndex.countIds(record));
+        UpdateIds.countIds(record));
   }
 
   private <T> T callWithPermits(long idCount, Supplier<T> read) {

@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -66,6 +67,24 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Streams a whole object, or fails with {@code NOT_FOUND}. A truncated body is an I/O error. */
   InputStream openStream(String key);
+
+  /**
+   * Returns the content of an object, or empty if {@code key} does not exist. Unlike {@link #get},
+   * it times out only without progress, so it suits a large object on a slow link.
+   */
+  default Optional<byte[]> downloadContent(String key) {
+    try (InputStream input = openStream(key)) {
+      return Optional.of(input.readAllBytes());
+    } catch (IOException failure) {
+      throw new StoreException(
+          StoreException.Kind.UNAVAILABLE, "reading " + key + " failed: " + failure, failure);
+    } catch (StoreException failure) {
+      if (failure.getKind() != StoreException.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
 
   /**
    * Writes an object atomically and returns its ETag. An unmet {@code condition} fails with {@code

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.protocol.ErrorCode;
 import io.roost.storage.DamageFixture;
 import io.roost.storage.ObjectKey;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.admin.PointerRepairer.Outcome;
 import io.roost.storage.backup.Backup;
-import io.roost.storage.backup.BackupObjects;
 import io.roost.storage.backup.DirectoryStore;
+import io.roost.storage.backup.SegmentBackups;
 import io.roost.storage.backup.TransferProgress;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.Pointer;
@@ -18,6 +19,7 @@ import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.nio.file.Path;
@@ -131,7 +133,7 @@ class ObjectRecomputerTest extends DamageFixture {
     listKeys(ObjectKey.PREFIX).forEach(store::delete);
     assertThatThrownBy(() -> repairer.repairPointer("vip", null)).hasMessageContaining("--from");
 
-    repairer.setBackupLoader(new BackupObjects(location, environment, "vip")::loadObject);
+    repairer.setBackup(new SegmentBackups(location, environment, "vip"));
     repairer.repairPointer("vip", null);
 
     assertContent("vip", IntStream.rangeClosed(0, additionCount).toArray());
@@ -156,6 +158,55 @@ class ObjectRecomputerTest extends DamageFixture {
     assertThatThrownBy(() -> repairer.repairPointer("vip", null)).hasMessageContaining("--object");
 
     assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @Test
+  void anAbandonedUploadDoesNotStopTheRecomputation() {
+    publishVersions(1);
+    String key = publisher.addIds("vip", IdSet.of(7), LoadOptions.DEFAULT).data().getObjectKey();
+    byte[] content = store.get(key).orElseThrow().content();
+    store.put(new ObjectKey("vip", 3, 0, 1).format(), content, WriteCondition.NONE);
+    store.delete(key);
+    assertThat(new StoreInspector(store, environment).verifySegments(List.of()).errors())
+        .singleElement()
+        .asString()
+        .contains(key + " is missing");
+
+    assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(Outcome.RECOMPUTED);
+
+    assertThat(store.get(key).orElseThrow().content()).isEqualTo(content);
+    assertVerifies();
+  }
+
+  @Test
+  void recomputesAnUnreadableObjectAndSkipsAnUnreadableBase() {
+    publishVersions(1);
+    String baseKey =
+        publisher.addIds("vip", IdSet.of(7), LoadOptions.DEFAULT).data().getObjectKey();
+    String key = publisher.addIds("vip", IdSet.of(8), LoadOptions.DEFAULT).data().getObjectKey();
+    ObjectStore damaged = createUnreadableView(createUnreadableView(store, baseKey), key);
+
+    assertThat(new PointerRepairer(damaged, environment).repairPointer("vip", null).outcome())
+        .isEqualTo(Outcome.RECOMPUTED);
+
+    assertThat(damaged.get(key)).isPresent();
+  }
+
+  @Test
+  void replacesAnUnreadableObjectOnlyOnRequestAndNeverInAnOutage() {
+    publishVersions(1);
+    String firstKey = readPointer().getData().getObjectKey();
+    String key = publisher.publishSegment("vip", IdSet.of(7)).data().getObjectKey();
+    var damaged = new PointerRepairer(createUnreadableView(store, key), environment);
+    var unavailable =
+        new PointerRepairer(
+            createUnreadableView(createUnreadableView(store, key), key + "-probe"), environment);
+
+    assertThatThrownBy(() -> damaged.repairPointer("vip", null)).hasMessageContaining("--object");
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> unavailable.repairPointer("vip", firstKey));
+    assertThat(readPointer().getVersion()).isEqualTo(2);
+
+    assertThat(damaged.repairPointer("vip", firstKey).outcome()).isEqualTo(Outcome.REPUBLISHED);
   }
 
   @Test

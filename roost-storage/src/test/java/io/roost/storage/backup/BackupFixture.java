@@ -119,6 +119,12 @@ abstract class BackupFixture extends StorageFixture {
     publisher.publishSegment("eu:empty", IdSet.of(), LoadOptions.DEFAULT.withAllowEmpty(true));
   }
 
+  static void invertBit(ObjectStore target, String key) {
+    byte[] content = target.get(key).orElseThrow().content();
+    content[content.length / 2] ^= 1;
+    target.put(key, content, WriteCondition.NONE);
+  }
+
   static void copyObjects(ObjectStore source, ObjectStore target) {
     for (ObjectSummary object : source.list("")) {
       target.put(

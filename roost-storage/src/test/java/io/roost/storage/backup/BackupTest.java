@@ -93,7 +93,7 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
-  void aSecondBackupReadsOnlyWhatChanged() {
+  void aSecondBackupReadsOnlyThePointersTheirEvidenceAndWhatChanged() {
     createBackup();
     addIds(publisher, "opted-out", 10);
     List<String> readKeys = new ArrayList<>();
@@ -113,8 +113,20 @@ class BackupTest extends BackupFixture {
 
     assertThat(report.copiedCount()).isEqualTo(1);
     assertThat(readKeys)
-        .allMatch(key -> key.equals("pointers/opted-out") || key.contains("/11-"))
-        .hasSize(3);
+        .map(key -> key.replaceFirst("/11-.*", "/11-"))
+        .containsExactlyInAnyOrder(
+            "pointers/deleted",
+            "history/deleted/versions/2",
+            "history/deleted/versions/3",
+            "pointers/eu:empty",
+            "history/eu:empty/versions/1",
+            "history/eu:empty/versions/2",
+            "pointers/opted-out",
+            "history/opted-out/versions/11",
+            "history/opted-out/versions/12",
+            "history/opted-out/retention/first-kept-version",
+            "history/opted-out/updates/11-",
+            ObjectKey.getSegmentPrefix("opted-out") + "11-");
     assertThat(readPointers(restoreAndVerify(location))).isEqualTo(readPointers(store));
   }
 

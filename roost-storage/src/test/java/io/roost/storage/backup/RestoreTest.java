@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
@@ -112,10 +114,13 @@ class RestoreTest extends BackupFixture {
   void refusesAPrefixThatIsNotEmpty() {
     createBackup();
     ObjectStore restored = restoreAndVerify(location);
+    addIds(new Publisher(restored, environment), "opted-out", 20);
+    ObjectStore extended = restoreAndVerify(location);
+    new Publisher(extended, environment).publishSegment("new", IdSet.of(1));
     ObjectStore foreign = createStore();
     foreign.put("report.csv", new byte[1], WriteCondition.NONE);
 
-    for (ObjectStore target : List.of(store, restored, foreign)) {
+    for (ObjectStore target : List.of(store, restored, extended, foreign)) {
       List<ObjectSummary> objects = target.list("");
       assertThatThrownBy(() -> restoreBackup(target, location))
           .hasMessageContaining("needs an empty prefix");
@@ -126,7 +131,7 @@ class RestoreTest extends BackupFixture {
   @Test
   void noCorruptByteOfABackupIsRestored() {
     createBackup();
-    for (ObjectSummary object : location.list("backup-")) {
+    for (ObjectSummary object : location.list(Blob.PREFIX)) {
       ObjectStore damaged = createStore();
       copyObjects(location, damaged);
       byte[] content = damaged.get(object.key()).orElseThrow().content();
@@ -157,6 +162,66 @@ class RestoreTest extends BackupFixture {
         () ->
             new Publisher(target, environment)
                 .addIds("opted-out", IdSet.of(1), LoadOptions.DEFAULT));
+  }
+
+  @Test
+  void aResumedRestoreAnnouncesTheSegmentsThatTheFirstRunSkipped() {
+    createBackup();
+    ObjectStore damaged = createStore();
+    copyObjects(location, damaged);
+    listObjectBlobKeys("opted-out").forEach(damaged::delete);
+    ObjectStore target = createStore();
+    ObjectStore failing =
+        createView(
+            target,
+            (_, key, request) -> key.equals("guard/origin") ? throwTimeout() : request.get());
+    var options = new Restore.Options(null, true);
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE,
+        () ->
+            Restore.restoreBackup(failing, damaged, environment, options, new TransferProgress()));
+
+    restoreBackup(target, location);
+
+    assertThat(new StoreInspector(target, environment).listSegments())
+        .extracting(CatalogEntry::segment)
+        .containsExactly("deleted", "eu:empty", "opted-out");
+    assertVerifies(target);
+  }
+
+  @Test
+  void aRestoreThatWasInterruptedAfterItsLastStepRepeatsItsReport() {
+    createBackup();
+    ObjectStore target = createStore();
+    ObjectStore failing =
+        createView(
+            target,
+            (_, key, request) ->
+                key.equals("guard/restore-audit") ? throwTimeout() : request.get());
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> restoreBackup(failing, location));
+
+    Restore.Report report = restoreBackup(target, location);
+
+    assertThat(report.segments()).isEqualTo(restoreBackup(createStore(), location).segments());
+    assertThat(target.get("guard/restore-audit")).isPresent();
+    assertThat(restoreBackup(target, location)).isEqualTo(report);
+  }
+
+  @Test
+  void anUnreadableBlobAffectsOnlyItsSegment() {
+    createBackup();
+    ObjectStore damaged =
+        createUnreadableView(location, listObjectBlobKeys("opted-out").getFirst());
+
+    Restore.Report report =
+        Restore.restoreBackup(
+            createStore(),
+            damaged,
+            environment,
+            new Restore.Options(null, true),
+            new TransferProgress());
+
+    assertThat(report.omittedSegments()).containsExactly("opted-out");
   }
 
   @Test
