@@ -59,6 +59,7 @@ class WriterCommandTest {
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
+            "-Xmx256m", // A reader's JVM must fit its memory limit.
             "--class-path=" + System.getProperty("java.class.path"),
             Main.class.getName());
     command.command().addAll(arguments);

@@ -47,9 +47,12 @@ import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
 import io.roost.reader.service.TopService;
 import io.roost.reader.service.WarmService;
+import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StoreConfirmer;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreRetrier;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Deque;
@@ -206,6 +209,14 @@ public final class ReaderServer implements AutoCloseable {
               }
             });
     closeActions.push(resolver::close);
+    var confirmer =
+        new StoreConfirmer(
+            () ->
+                StoreRetrier.withBackoff(POINTER_TIMEOUT)
+                    .run(() -> storeIdentity.refreshIfChanged(pointerStore)),
+            VirtualThreads::startThread);
+    resolver.confirmStoreWith(
+        () -> StorageEnvironment.joinFuture(confirmer.confirmPosition(confirmer.markPosition())));
     resolver.deferSwitches(fleet::isHot);
     deriver.setListener(resolver::reportPreparedVersion);
     resolver.limitPointerReads(fetcher::tryAcquirePointerRead);

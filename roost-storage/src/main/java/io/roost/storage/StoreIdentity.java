@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,7 @@ public final class StoreIdentity implements AutoCloseable {
   private static final int MAX_WRITE_COUNT = 4;
 
   private final ObjectStore store;
+  private final Object refreshLock = new Object();
   private final Thread refreshThread =
       Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
   private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
@@ -62,6 +64,7 @@ public final class StoreIdentity implements AutoCloseable {
   private volatile List<String> ids = List.of();
   private volatile @Nullable String lastFingerprint;
   private volatile RestoreGuard.@Nullable Marker lastOrigin;
+  private volatile RestoreGuard.@Nullable Marker originOfIds;
   private volatile Map.@Nullable Entry<RestoreGuard.Marker, List<String>> lastRecordedNonces;
   private volatile boolean wasRejected;
   private volatile boolean isRestoreRunning;
@@ -136,10 +139,52 @@ public final class StoreIdentity implements AutoCloseable {
     }
   }
 
+  /** Returns whether an earlier result of {@link #selectId} still names the store. */
+  public boolean isCurrentId(@Nullable String id) {
+    return id == null || ids.contains(id);
+  }
+
+  /** Throws {@code store_unavailable} unless {@link #isCurrentId}. */
+  public void checkCurrentId(@Nullable String id) {
+    checkClientId(id, selectId(id));
+  }
+
+  /**
+   * Makes the ids those of the store that answers now. That takes one read through {@code
+   * connection} unless the store has changed. Blocks, and fails if the store does.
+   */
+  public void refreshIfChanged(ObjectStore connection) {
+    if (ids.isEmpty()) {
+      return; // No client is bound.
+    }
+    String fingerprint = readFingerprint(connection);
+    if (Objects.equals(fingerprint, lastFingerprint)) {
+      return;
+    }
+    synchronized (refreshLock) {
+      try {
+        if (!Objects.equals(fingerprint, lastFingerprint)) {
+          refreshIds();
+        }
+      } catch (StoreException failure) {
+        // A server that may not write the key still learns the ids.
+        if (!Objects.equals(fingerprint, lastFingerprint)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
   /**
    * Reads the key, and creates or restores it if necessary. Blocks, and fails if the store does.
    */
   public void refreshIds() {
+    synchronized (refreshLock) {
+      refreshUntilStored();
+    }
+  }
+
+  private void refreshUntilStored() {
     checkNoRunningRestore();
     for (int attempt = 0; attempt < MAX_WRITE_COUNT; attempt++) {
       if (tryRefresh()) {
@@ -176,14 +221,17 @@ public final class StoreIdentity implements AutoCloseable {
     try {
       object = readKey();
     } catch (StoreException failure) {
-      if (!failure.isTransient() && ids.isEmpty()) {
-        setIds(List.of(), readFingerprint());
+      if (!failure.isTransient()) {
+        String fingerprint = readFingerprint(store);
+        if (ids.isEmpty() || !Objects.equals(fingerprint, lastFingerprint)) {
+          setIds(List.of(), fingerprint);
+        }
       }
       throw failure;
     }
     // After the key, so that the key cannot hold a newer fingerprint.
-    String fingerprint = readFingerprint();
-    retireNoncesOfOriginal();
+    String fingerprint = readFingerprint(store);
+    RestoreGuard.Marker origin = retireNoncesOfOriginal();
     List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
     boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
     boolean isCopied =
@@ -194,7 +242,9 @@ public final class StoreIdentity implements AutoCloseable {
         removeRetiredNonces(
             isCopied ? selectNoncesOfOrigin(fields) : selectOwnNonces(fields, fingerprint));
     List<String> known = removeRetiredNonces(getRandomNonces());
-    if (isConfirmed
+    // A store that has had no server yet has no nonces, but another origin.
+    boolean hasOtherOrigin = originOfIds != null && !originOfIds.equals(origin);
+    if ((isConfirmed || hasOtherOrigin)
         && lastFingerprint != null
         && !lastFingerprint.equals(fingerprint)
         && Collections.disjoint(known, stored)) {
@@ -268,12 +318,13 @@ public final class StoreIdentity implements AutoCloseable {
 
   /**
    * A copy may lack versions that the clients of the original have seen, and reuse their numbers.
+   * Returns the origin that it read.
    */
-  private void retireNoncesOfOriginal() {
+  private RestoreGuard.@Nullable Marker retireNoncesOfOriginal() {
     var guard = new RestoreGuard(store, StoreRetrier.NONE);
     RestoreGuard.Marker origin = guard.readOrigin().orElse(null);
     if (origin == null) {
-      return;
+      return null;
     }
     // A server that started during the restore may have adopted a running server's nonces.
     if (origin.isCopyOf(lastOrigin)
@@ -284,6 +335,7 @@ public final class StoreIdentity implements AutoCloseable {
     }
     lastOrigin = origin;
     shareRetiredNonces(getOriginKey(RETIRED_PREFIX, origin));
+    return origin;
   }
 
   /** Returns the random parts of the ids in {@link #KEY}. */
@@ -345,8 +397,8 @@ public final class StoreIdentity implements AutoCloseable {
   }
 
   /** Returns null before the store's first publish. */
-  private @Nullable String readFingerprint() {
-    return store
+  private static @Nullable String readFingerprint(ObjectStore connection) {
+    return connection
         .get(ConditionCheckingStore.PROBE_KEY)
         .map(probe -> FINGERPRINT_PREFIX + computeChecksum(probe.lastModified().toString()))
         .orElse(null);
@@ -363,6 +415,7 @@ public final class StoreIdentity implements AutoCloseable {
             .map(nonce -> nonce + "-" + urlHash)
             .toList();
     lastFingerprint = fingerprint;
+    originOfIds = lastOrigin;
     isRestoreRunning = false;
   }
 

@@ -6,6 +6,7 @@ import io.roost.storage.TimeSource;
 import io.roost.storage.metadata.CatalogFollower;
 import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.metadata.CatalogTail;
+import io.roost.storage.metadata.CatalogWitness;
 import io.roost.storage.metadata.HeadGuard;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.store.ConditionalRead;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -65,6 +67,9 @@ final class CatalogPoller {
       return key.equals(readKey) && Objects.equals(guard, readGuard) ? etag : null;
     }
   }
+
+  /** Brings the store id up to date, because a new snapshot may be another store's. */
+  volatile Runnable storeConfirmation = () -> {};
 
   private final ObjectStore store;
   private final MetadataReader metadata;
@@ -116,12 +121,18 @@ final class CatalogPoller {
     AppliedRead known = appliedRead;
     Timestamp sentAt = Timestamp.read(time);
     try {
+      // A reader that polls without a gap sees for itself when the catalog goes backward.
+      Optional<HeadGuard> witnessed =
+          state.isCatalogFresh(sentAt)
+              ? Optional.empty()
+              : sendRequest(sentAt, () -> CatalogWitness.readPosition(store));
       HeadGuard guard = sendRequest(sentAt, () -> metadata.beginHeadTransaction().readGuard());
       if ((follower.expectsTail()
               && known != null
               && guard != null
               && followTail(known, guard, sentAt))
           || followHead(known, guard, sentAt)) {
+        witnessed.ifPresent(this::checkWitness);
         warnIfEmpty();
         state.confirmCatalog(sentAt);
         if (state.isCatalogFresh(Timestamp.read(time))) {
@@ -142,6 +153,16 @@ final class CatalogPoller {
                       + " ms",
                   failure)
               : RoostException.from(failure));
+    }
+  }
+
+  private void checkWitness(HeadGuard witnessed) {
+    if (follower.isBehind(witnessed)) {
+      endLoadPhase();
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "%s and %s were put back before the position in %s; run a writer or `roost rebuild-catalog`"
+              .formatted(CatalogHead.KEY, HeadGuard.KEY, CatalogWitness.KEY));
     }
   }
 
@@ -318,6 +339,7 @@ final class CatalogPoller {
       phase = Phase.LOADING;
     }
     try {
+      storeConfirmation.run();
       state.beginReload();
       state.finishReload(applyEntries(head));
       failedLoadCount = 0;

@@ -330,9 +330,22 @@ final class CatalogState {
     return known.listSegments(prefix, startAfter, limit);
   }
 
-  /** As {@link #listLatestVersions} for a client, after which no older version may be served. */
-  synchronized List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
+  /** As {@link #listLatestVersions}, but fails instead of omitting a segment of unknown version. */
+  synchronized List<SegmentVersion> listCompletePage(String prefix, String startAfter, int limit) {
     List<SegmentVersion> page = listLatestVersions(prefix, startAfter, limit);
+    String lastName = page.size() < limit ? null : page.getLast().segment();
+    if (known.hasUnknownSegment(prefix, startAfter, lastName)) {
+      // The caller may lack the right to learn the name.
+      throw new RoostException(
+          ErrorCode.CORRUPT_DATA,
+          "the listing would omit a segment whose pointer was damaged when the catalog was rebuilt; `roost verify` names it, and `roost repair` mends it");
+    }
+    return page;
+  }
+
+  /** As {@link #listCompletePage} for a client, after which no older version may be served. */
+  synchronized List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
+    List<SegmentVersion> page = listCompletePage(prefix, startAfter, limit);
     for (SegmentVersion version : page) {
       if (deferrals.remove(version.segment()) != null) {
         changes.recordChange(version.segment());

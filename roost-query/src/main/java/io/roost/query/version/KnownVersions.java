@@ -200,6 +200,18 @@ final class KnownVersions {
     return table.listSegments(prefix, startAfter, limit);
   }
 
+  /**
+   * Returns whether one has {@code prefix}, follows {@code startAfter} and does not follow {@code
+   * lastName}, if that is set.
+   */
+  boolean hasUnknownSegment(String prefix, String startAfter, @Nullable String lastName) {
+    return unknownSegments.stream()
+        .anyMatch(name ->
+            name.startsWith(prefix)
+                && name.compareTo(startAfter) > 0
+                && (lastName == null || name.compareTo(lastName) <= 0));
+  }
+
   int getSegmentCount() {
     return table.getLiveSegmentCount();
   }

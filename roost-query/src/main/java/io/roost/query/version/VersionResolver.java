@@ -121,6 +121,11 @@ public final class VersionResolver implements AutoCloseable {
     state.isHot = isHot;
   }
 
+  /** Runs {@code confirmation} before it serves versions that do not continue the known ones. */
+  public void confirmStoreWith(Runnable confirmation) {
+    poller.storeConfirmation = confirmation;
+  }
+
   /** Brings a deferred switch forward, because this reader has {@code version} ready. */
   public void reportPreparedVersion(SegmentVersion version) {
     state.shortenDeferrals(version);
@@ -228,7 +233,8 @@ public final class VersionResolver implements AutoCloseable {
 
   /**
    * Lists up to {@code limit} segments with {@code prefix} in name order, after {@code startAfter}
-   * ("" to start). Throws {@code store_unavailable} unless the catalog is fresh.
+   * ("" to start). Throws {@code store_unavailable} unless the catalog is fresh, and {@code
+   * corrupt_data} if the page would lack a segment of unknown version.
    */
   public List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
     return state.listSegments(prefix, startAfter, limit);
@@ -236,7 +242,7 @@ public final class VersionResolver implements AutoCloseable {
 
   /** As {@link #listSegments}. It reveals no version, so it ends no deferred switch. */
   public List<String> listNames(String prefix, String startAfter, int limit) {
-    return state.listLatestVersions(prefix, startAfter, limit).stream()
+    return state.listCompletePage(prefix, startAfter, limit).stream()
         .map(SegmentVersion::segment)
         .toList();
   }
@@ -397,6 +403,10 @@ public final class VersionResolver implements AutoCloseable {
       } catch (PointerDamageException damage) {
         regression = damage.getMessage();
       }
+    }
+    // Polls cannot tell which store such a pointer came from.
+    if (regression == null && version > 0 && !read.containsVersion(knownBefore)) {
+      poller.storeConfirmation.run();
     }
     state.applyPointer(read, regression);
     if (regression != null) {

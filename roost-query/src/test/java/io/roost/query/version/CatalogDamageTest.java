@@ -2,6 +2,7 @@ package io.roost.query.version;
 
 import static io.roost.query.version.ResolverFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.gc.CollectorOptions;
@@ -71,6 +72,56 @@ class CatalogDamageTest {
       store.put(CatalogHead.KEY, stalledHead.encode(), WriteCondition.NONE);
       assertFailsWith(ErrorCode.CORRUPT_DATA, metadata::readHead);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsAHeadThatWasPutBackWithItsGuard(boolean hasReaderSeenOldHead) {
+    fixture.publishIds("vip", 1);
+    List<String> keys = List.of(CatalogHead.KEY, HeadGuard.KEY);
+    List<byte[]> contents =
+        keys.stream().map(key -> store.get(key).orElseThrow().content()).toList();
+    if (hasReaderSeenOldHead) {
+      assertThat(pollAndResolve("vip")).isEqualTo(1);
+    }
+    fixture.publishIds("vip", 2);
+    fixture.catalog.repairHead();
+    for (int index = 0; index < keys.size(); index++) {
+      store.put(keys.get(index), contents.get(index), WriteCondition.NONE);
+    }
+
+    assertThat(pollAndResolve("vip")).isEqualTo(2);
+    new ResolverFixture(store, Long.MAX_VALUE).catalog.repairHead(); // A writer that starts later
+    assertResolvesFromCatalog("vip", 2);
+  }
+
+  /** The store is then the same as after a publisher that stopped before its announcement. */
+  @Test
+  void expectedFailureRejectsAnUndoneHeadThatNoWriterHasSeen() {
+    fixture.publishIds("vip", 1);
+    byte[] head = store.get(CatalogHead.KEY).orElseThrow().content();
+    byte[] guard = store.get(HeadGuard.KEY).orElseThrow().content();
+    fixture.publishIds("vip", 2);
+    store.put(CatalogHead.KEY, head, WriteCondition.NONE);
+    store.put(HeadGuard.KEY, guard, WriteCondition.NONE);
+
+    long version = pollAndResolve("vip");
+    assertThatThrownBy(() -> assertThat(version).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void noListingOmitsASegmentOfUnknownVersion() {
+    List.of("a", "b", "c").forEach(segment -> fixture.publishIds(segment, 1));
+    store.put(Pointer.getKey("b"), new byte[40], WriteCondition.NONE);
+    store.delete(CatalogHead.KEY);
+    fixture.catalog.repairHead();
+    fixture.resolver.pollCatalog();
+
+    assertFailsWith(ErrorCode.CORRUPT_DATA, () -> fixture.resolver.listNames("", "", 9));
+    assertFailsWith(ErrorCode.CORRUPT_DATA, () -> fixture.resolver.listSegments("", "a", 1));
+    assertThat(fixture.resolver.listNames("", "", 1)).containsExactly("a");
+    assertThat(fixture.resolver.listNames("c", "", 9)).containsExactly("c");
+    assertThat(fixture.resolver.listLatestVersions("")).hasSize(2);
   }
 
   @Test

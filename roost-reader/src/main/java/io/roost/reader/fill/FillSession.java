@@ -57,6 +57,7 @@ public final class FillSession {
             .thenComposeAsync(range -> fills.prepareBytes(range, request.mayLoad()), fills.worker)
             .thenApply(
                 _ -> new ReadyRequest(requestId, request.range().getPrefix(MAX_REPLY_LENGTH))),
+        () -> {}, // A fill names its object, whichever store that is in.
         ready -> {
           readyRequests.add(ready);
           startReplies();

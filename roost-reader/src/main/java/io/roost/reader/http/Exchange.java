@@ -103,6 +103,10 @@ final class Exchange {
     timeoutMillis = request.parseTimeoutMillis();
   }
 
+  private void checkStore() {
+    frontEnd.services.storeIdentity().checkCurrentId(storeId);
+  }
+
   /** Returns the caller, or throws {@code unauthenticated}. */
   Principal getPrincipal() {
     return request.grant().requirePrincipal();
@@ -134,7 +138,7 @@ final class Exchange {
   <T> void awaitResult(Operation operation, CompletableFuture<T> work, Consumer<T> responder) {
     this.operation = operation;
     addCleanup(() -> work.cancel(false));
-    connection.whenComplete(work, responder, this::sendError);
+    connection.whenComplete(work, this::checkStore, responder, this::sendError);
   }
 
   /** Responds with a JSON object whose properties {@code writer} derives from the result. */
@@ -217,6 +221,7 @@ final class Exchange {
             if (query != null) {
               var _ = query.authorizeRead(getPrincipal()); // The token file may have changed.
             }
+            checkStore();
             frontEnd.services.resolver().checkStoreReachable();
           } catch (RoostException failure) {
             if (isStreaming
@@ -251,7 +256,10 @@ final class Exchange {
   void sendChunks(HttpResponse head, Iterator<ByteBuffer> chunks) {
     if (chunks.hasNext()) {
       connection.whenComplete(
-          writeChunk(head, chunks.next()), _ -> sendChunks(head, chunks), this::sendError);
+          writeChunk(head, chunks.next()),
+          this::checkStore,
+          _ -> sendChunks(head, chunks),
+          this::sendError);
     } else {
       endStream(head);
     }

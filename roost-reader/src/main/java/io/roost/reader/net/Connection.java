@@ -153,11 +153,22 @@ public final class Connection extends ChannelInboundHandlerAdapter
   /**
    * Passes the outcome of {@code future} to one of the callbacks on the event loop. A future that
    * is already done is handled at once, so that a flood of refusals queues nothing.
+   *
+   * @param storeCheck throws if the outcome may come from another store than the client's
    */
   public <T> void whenComplete(
-      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<RoostException> onFailure) {
+      CompletableFuture<T> future,
+      Runnable storeCheck,
+      Consumer<T> onSuccess,
+      Consumer<RoostException> onFailure) {
     Runnable callback =
         () -> {
+          try {
+            storeCheck.run();
+          } catch (RoostException otherStore) {
+            onFailure.accept(otherStore);
+            return;
+          }
           switch (future.state()) {
             case SUCCESS -> onSuccess.accept(future.resultNow());
             case FAILED -> onFailure.accept(RoostException.from(future.exceptionNow()));

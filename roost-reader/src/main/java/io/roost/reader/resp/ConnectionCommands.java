@@ -29,6 +29,7 @@ final class ConnectionCommands {
   private final ReaderMonitor monitor;
   private final StoreIdentity storeIdentity;
   private AccessToken.@Nullable Grant grant;
+  private @Nullable String clientStoreId;
   private int protocolVersion = 2;
 
   ConnectionCommands(ReaderServices services) {
@@ -38,9 +39,16 @@ final class ConnectionCommands {
     this.grant = token.createGrant(null);
   }
 
-  /** Returns null unless the connection is authenticated. */
+  /** Returns null unless the connection is authenticated, for the store that this reader serves. */
   @Nullable Principal findPrincipal() {
-    return grant == null ? null : grant.findPrincipal();
+    return grant == null || !storeIdentity.isCurrentId(clientStoreId)
+        ? null
+        : grant.findPrincipal();
+  }
+
+  /** Throws {@code store_unavailable} if the client has named another store. */
+  void checkStore() {
+    storeIdentity.checkCurrentId(clientStoreId);
   }
 
   int getProtocolVersion() {
@@ -145,12 +153,14 @@ final class ConnectionCommands {
     if (user.startsWith(STORE_USER_PREFIX)) {
       grant = null; // Pipelined queries must fail too, even on a reader without a token.
       String storeId = user.substring(STORE_USER_PREFIX.length());
-      StoreIdentity.checkClientId(storeId, storeIdentity.selectId(storeId));
+      storeIdentity.checkCurrentId(storeId);
+      clientStoreId = storeId;
     }
     grant = newGrant;
   }
 
   private void requireAuthentication() {
+    checkStore();
     if (findPrincipal() == null) {
       throw new RoostException(
           ErrorCode.UNAUTHENTICATED, "Authentication required: send AUTH with the token");

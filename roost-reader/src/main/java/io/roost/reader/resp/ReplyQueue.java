@@ -44,12 +44,14 @@ final class ReplyQueue {
   private static final Reply ONE = new Reply(RespEncoding.encodeInteger(1), true, null);
 
   private final Connection connection;
+  private final Runnable storeCheck;
   private final RequestMetrics metrics;
   private final VersionResolver resolver;
   private @Nullable ArrayDeque<Reply> queue;
   private int queuedBytes;
 
-  ReplyQueue(Connection connection, ReaderServices services) {
+  ReplyQueue(Connection connection, ReaderServices services, Runnable storeCheck) {
+    this.storeCheck = storeCheck;
     this.connection = connection;
     this.metrics = services.requestMetrics();
     this.resolver = services.resolver();
@@ -98,6 +100,7 @@ final class ReplyQueue {
     queuedBytes += PENDING_REPLY_BYTES;
     connection.whenComplete(
         work,
+        storeCheck,
         result -> {
           metrics.recordLatency(operation, startNanos, 1);
           completeReply(reply, encoder.apply(result), true);

@@ -38,8 +38,8 @@ final class RespSession implements Session {
   RespSession(RespFrontEnd frontEnd, Connection connection) {
     this.frontEnd = frontEnd;
     this.connection = connection;
-    this.replies = new ReplyQueue(connection, frontEnd.services);
     this.connectionCommands = new ConnectionCommands(frontEnd.services);
+    this.replies = new ReplyQueue(connection, frontEnd.services, connectionCommands::checkStore);
   }
 
   @Override

@@ -192,6 +192,12 @@ final class NativeSession implements Session {
         && (sentStoreIds.isEmpty() || !storeIds.contains(sentStoreIds.getFirst()));
   }
 
+  private void checkStore() {
+    if (!sentStoreIds.isEmpty()) {
+      services.storeIdentity().checkCurrentId(sentStoreIds.getFirst());
+    }
+  }
+
   private void checkServing() {
     if (wasStoreIdPending) {
       throw StoreIdentity.createPendingError();
@@ -415,6 +421,7 @@ final class NativeSession implements Session {
     long startNanos = decodeStartNanos;
     connection.whenComplete(
         work,
+        this::checkStore,
         result -> {
           pendingWork.removeRequest(requestId, work);
           releasePendingReplies(permitCount);

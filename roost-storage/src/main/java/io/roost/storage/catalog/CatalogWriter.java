@@ -6,6 +6,7 @@ import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogWitness;
 import io.roost.storage.metadata.ChangeLog;
 import io.roost.storage.metadata.ChangeLog.Change;
 import io.roost.storage.metadata.HeadGuard;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,9 @@ public final class CatalogWriter {
   private final StorageEnvironment environment;
   private final MetadataReader metadata;
   private final HeadUpdater updater;
+
+  /** The position that {@link #repairHead} last saw. */
+  private volatile @Nullable HeadGuard lastPosition;
 
   public CatalogWriter(ObjectStore store, StorageEnvironment environment) {
     this.store = ConditionCheckingStore.wrapStore(store, environment);
@@ -138,10 +143,24 @@ public final class CatalogWriter {
   }
 
   /**
-   * Replaces a missing or corrupt head, and finishes a rebuild unless another process is doing so.
+   * Replaces a missing, corrupt or undone head, and finishes a rebuild unless another process is
+   * doing so. It records the head's position as the {@link CatalogWitness}.
    */
   public void repairHead() {
+    HeadGuard known = lastPosition;
+    Optional<HeadGuard> witnessed =
+        known == null ? CatalogWitness.readPosition(store) : Optional.of(known);
     CatalogHead head = updater.updateHead(current -> current);
+    if (witnessed.isPresent() && CatalogWitness.isUndone(witnessed.get(), head)) {
+      LOGGER.warn(
+          "Starting a catalog rebuild: {} was put back together with its guard", CatalogHead.KEY);
+      head = updater.replaceIncarnation(head.incarnation());
+    }
+    HeadGuard position = HeadGuard.of(head);
+    if (!position.equals(known)) {
+      lastPosition = position;
+      CatalogWitness.writePosition(store, position);
+    }
     if (head.isRebuilding()) {
       claimRebuild(head);
     }

@@ -20,7 +20,7 @@ public final class CatalogFollower {
   }
 
   private final MetadataReader metadata;
-  private @Nullable Position position;
+  private volatile @Nullable Position position;
   private volatile boolean expectsTail;
 
   public CatalogFollower(MetadataReader metadata) {
@@ -49,6 +49,14 @@ public final class CatalogFollower {
     deliverChanges(head.incarnation(), log, appliedSequence, consumer);
     expectsTail = CatalogTail.isWrittenFor(head);
     return true;
+  }
+
+  /** Returns whether {@code other} is later in the same incarnation. Any thread may call it. */
+  public boolean isBehind(HeadGuard other) {
+    Position current = position;
+    return current != null
+        && current.incarnation == other.incarnation()
+        && current.sequence < other.sequence();
   }
 
   /** Returns whether the last head was long enough to have a tail. Any thread may call it. */

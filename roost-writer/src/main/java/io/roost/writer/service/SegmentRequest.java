@@ -27,8 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param resourceId the rest of the path after the route's fixed part, such as a load id
  * @param digest covers the method, the URI and the bytes that have been read from {@code body}
  * @param principal the token's name and rights when the request arrived
- * @param currentPrincipal follows the token file, and throws once the token is removed.
- *     Thread-safe.
+ * @param currentPrincipal follows the token file, and throws once the token is removed or the store
+ *     id has changed. Thread-safe.
  * @param arrivalNanos when the event loop read the headers, as {@link System#nanoTime} returns it
  */
 record SegmentRequest(

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import io.roost.server.AccessToken;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,6 +54,7 @@ final class WriterApi {
 
   private final AccessToken token;
   private final StoreIdentity storeIdentity;
+  private final IdentityCheckingStore store;
   private final SegmentEndpoints endpoints;
   private final UpdateRouter router;
   private final LoadAdmission admission;
@@ -61,6 +64,7 @@ final class WriterApi {
   WriterApi(
       AccessToken token,
       StoreIdentity storeIdentity,
+      IdentityCheckingStore store,
       SegmentEndpoints endpoints,
       UpdateRouter router,
       LoadAdmission admission,
@@ -68,6 +72,7 @@ final class WriterApi {
       WriterMetrics metrics) {
     this.token = token;
     this.storeIdentity = storeIdentity;
+    this.store = store;
     this.endpoints = endpoints;
     this.router = router;
     this.admission = admission;
@@ -88,6 +93,7 @@ final class WriterApi {
       }
       var parameters = new QueryParameters(request.uri());
       Principal principal = ANONYMOUS;
+      String selectedId = null;
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
         principal = token.authenticate(request);
         if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
@@ -101,8 +107,9 @@ final class WriterApi {
               responder.accept(response);
             };
         StoreIdentity.checkClientId(clientId, storeId);
+        selectedId = storeId;
       }
-      startCall(request, parameters, body, caller, principal, identifiedResponder);
+      startCall(request, parameters, body, caller, principal, selectedId, identifiedResponder);
     } catch (RuntimeException failure) {
       identifiedResponder.accept(reportFailure(RoostException.from(failure)));
     }
@@ -114,10 +121,15 @@ final class WriterApi {
       RequestBody body,
       Caller caller,
       Principal principal,
+      @Nullable String storeId,
       Consumer<FullHttpResponse> responder) {
+    Supplier<Principal> currentPrincipal =
+        () -> {
+          storeIdentity.checkCurrentId(storeId);
+          return token.authenticate(request);
+        };
     SegmentRequest call =
-        endpoints.matchRequest(
-            request, parameters, body, caller, () -> token.authenticate(request));
+        endpoints.matchRequest(request, parameters, body, caller, currentPrincipal);
     if (call == null) {
       VirtualThreads.startThread(() ->
           responder.accept(
@@ -130,7 +142,8 @@ final class WriterApi {
     admission.admitLoad(isSmall);
     VirtualThreads.startThread(() -> {
       try {
-        responder.accept(createResponse(() -> router.serveRequest(call, WriterApi::serveCall)));
+        responder.accept(
+            createResponse(() -> router.serveRequest(call, local -> serveCall(local, storeId))));
       } finally {
         admission.finishLoad(isSmall);
       }
@@ -145,8 +158,18 @@ final class WriterApi {
     }
   }
 
-  private static FullHttpResponse serveCall(SegmentRequest call) {
-    String json = JsonMapper.shared().writeValueAsString(call.route().handler().apply(call)) + "\n";
+  private FullHttpResponse serveCall(SegmentRequest call, @Nullable String storeId) {
+    Map<String, ?> fields;
+    try {
+      fields = call.route().handler().apply(call);
+    } catch (RoostException failure) {
+      if (!failure.getCode().isRetryable() && failure.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        store.checkSegment(call.segment(), storeId); // Another store's refusal is not final.
+      }
+      throw failure;
+    }
+    store.checkSegment(call.segment(), storeId);
+    String json = JsonMapper.shared().writeValueAsString(fields) + "\n";
     return HttpResponses.create(
         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json.getBytes(UTF_8));
   }

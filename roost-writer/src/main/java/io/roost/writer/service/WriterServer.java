@@ -62,18 +62,20 @@ public final class WriterServer implements AutoCloseable {
     settings.token().validateListenAddress(socketAddress);
     this.settings = settings;
     this.limiter = limiter;
-    var loadStore = new HedgedStore(store, new RequestHedger());
+    storeIdentity = new StoreIdentity(store);
+    var loadStore =
+        new IdentityCheckingStore(new HedgedStore(store, new RequestHedger()), storeIdentity);
     publisher = new Publisher(loadStore);
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);
     maintenance = new Maintenance(store, publisher, metrics);
-    storeIdentity = new StoreIdentity(store);
     storeIdentity.startRefreshing();
     router = new UpdateRouter(loadStore, storeIdentity, publisher, metrics, settings.tls());
     api =
         new WriterApi(
             settings.token(),
             storeIdentity,
+            loadStore,
             new SegmentEndpoints(store, publisher, metrics, settings.readTimeout()),
             router,
             admission,
