@@ -18,7 +18,7 @@ import roost
 from confluent_kafka import Consumer, Producer, TopicPartition
 from conftest import REPOSITORY, Cluster
 from pyspark.errors import PythonException
-from pyspark.sql import SparkSession
+from pyspark.sql import DataFrameWriter, SparkSession
 
 PAGE = (REPOSITORY / "docs/pipelines.md").read_text(encoding="utf-8")
 KAFKA_CODE, *SPARK_CODE = re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)
@@ -181,3 +181,33 @@ def test_spark_writes_a_segment_and_filters_by_one_version(
             filter_users(invalid, False).collect()
     with pytest.raises(subprocess.CalledProcessError):
         RECIPES["write_segment"](with_null, "user_id", "vip", str(tmp_path / "null"))
+
+
+def test_a_repeated_spark_run_replaces_the_parts_of_a_failed_job(
+    client: roost.Client, spark: SparkSession, tmp_path: Path
+) -> None:
+    directory = str(tmp_path / "run")
+    spark.range(3).write.parquet(directory)
+    (tmp_path / "run/_SUCCESS").unlink()
+
+    RECIPES["write_segment"](spark.range(5), "id", "retried", directory)
+
+    assert list_members(client, "retried") == list(range(5))
+
+
+def test_a_spark_run_undoes_no_version_that_was_published_during_its_job(
+    client: roost.Client, spark: SparkSession, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.publish_ids("overtaken", [1])
+    write_parquet = DataFrameWriter.parquet
+
+    def write_during_publish(writer: DataFrameWriter, path: str) -> None:
+        client.publish_ids("overtaken", [1, 2, 3])
+        write_parquet(writer, path)
+
+    monkeypatch.setattr(DataFrameWriter, "parquet", write_during_publish)
+    for _ in range(2):
+        with pytest.raises(subprocess.CalledProcessError, match="exit status 3"):
+            RECIPES["write_segment"](spark.range(2), "id", "overtaken", str(tmp_path / "run"))
+
+    assert list_members(client, "overtaken") == [1, 2, 3]
