@@ -131,7 +131,8 @@ and a pool about 0.4 s.
 
 ## Exact rules in 0.6.0
 
-The details behind docs/inputs.md.
+The details behind docs/inputs.md. 0.7.0 changed those on [Spark's parts](../bugs/partial-export-loads.md), [field counts](../bugs/parts-with-other-field-counts-load.md),
+[tabs](../bugs/text-tab-after-first-line.md), [totals](../bugs/total-loads-as-id.md) and [`publish-all`'s directories](../bugs/publish-all-keeps-directory-extension.md).
 
 | Extension | Content |
 | --- | --- |

@@ -1,12 +1,13 @@
 """The assumptions about input files in docs/guarantees.md."""
 
 import re
+import socket
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import LAUNCHER, BrokenPromiseError, Cluster, check_promise
+from cluster import LAUNCHER, BrokenPromiseError, Cluster, check_promise, wait_until
 
 # These results do not depend on timing, so a pass means that an assumption is outdated.
 known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
@@ -35,7 +36,7 @@ def check_refusal(cluster: Cluster, arguments: list[str], wrong_id: int, message
         ("vip.csv", "name,user_id\nAnn,1001\nBob,1002\nEve,1003\nGesamt,3006\n", 3006),
         ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n", 3006),
         pytest.param("vip.csv", "name,user_id\nAnn,1\nBob,2\nGesamt,3\n", 3, marks=known_issue),
-        pytest.param("vip.csv", "user_id\n1001\n1002\n1003\n3006\n3\n", 3006, marks=known_issue),
+        ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n3\n", 3006),
         pytest.param("vip.txt", "1001\n1002\n1003\n3006\n", 3006, marks=known_issue),
     ],
 )
@@ -66,3 +67,41 @@ def test_a_damaged_object_without_a_usable_checksum_is_refused(
             file.write_bytes(stored.replace(b"7654321\n", b"7654320\n"))
 
     check_refusal(cluster, [f"s3:/{path}"], 7654320, "checksum")
+
+
+@known_issue
+@pytest.mark.parametrize(
+    ("name", "content", "options", "wrong_id"),
+    [
+        pytest.param("vip.txt", "1001\n2002\n30", [], 30, id="cut-off-text"),
+        pytest.param("101/vip.csv", "age\n42\n", [], 42, id="ids-in-directory-names"),
+        # MySQL wrote the fields '"a', 'b"', 7 and 8.
+        pytest.param(
+            "vip.csv", '"a,b",7,8\n', ["--column=3", "--quoting=backslash"], 8, id="wrong-quoting"
+        ),
+    ],
+)
+def test_an_input_with_the_bytes_of_a_valid_one_is_refused(
+    cluster: Cluster, tmp_path: Path, name: str, content: str, options: list[str], wrong_id: int
+) -> None:
+    path = tmp_path / "export" / name
+    path.parent.mkdir(parents=True)
+    path.write_text(content)
+
+    check_refusal(cluster, [str(tmp_path / "export"), *options], wrong_id, name)
+
+
+@known_issue
+def test_a_body_that_continues_after_its_content_length_is_refused(cluster: Cluster) -> None:
+    writer = cluster.launch_service("writer")
+    wait_until(writer.is_ready)
+    with socket.create_connection(("127.0.0.1", writer.port)) as connection:
+        connection.sendall(
+            b"PUT /v1/segments/vip?start_version=0 HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+            b"Content-Length: 7\r\n\r\n1001\n30"
+        )
+        # The rest of the id 3003 is still in transit.
+        status = connection.makefile("rb").readline().split()[1]
+
+    assert status in (b"200", b"400")
+    check_promise(status == b"400", "the cut id 30 was published")
