@@ -15,6 +15,7 @@ import io.roost.storage.publish.SequentialModel.Request;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,7 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class LoadProtocolTest extends StorageFixture {
   private static final int REQUEST_COUNT = 40;
-  private static final int ID_COUNT = 8;
+
   private static final List<Kind> KINDS =
       List.of(
           Kind.ADD,
@@ -50,6 +53,20 @@ class LoadProtocolTest extends StorageFixture {
           Kind.ROLLBACK,
           Kind.ROLLBACK,
           Kind.DELETE);
+
+  private static final List<Kind> EVENT_TIME_KINDS =
+      List.of(
+          Kind.ADD,
+          Kind.ADD,
+          Kind.ADD,
+          Kind.REMOVE,
+          Kind.REMOVE,
+          Kind.REMOVE,
+          Kind.REPLACE,
+          Kind.REPLACE,
+          Kind.FREEZE,
+          Kind.DELETE);
+  private static final String INPUT_NOTE = "input";
 
   private final Random random = new Random(0);
   private final SeededScheduler scheduler = new SeededScheduler(random);
@@ -67,10 +84,22 @@ class LoadProtocolTest extends StorageFixture {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void commitsAndRepliesMatchTheSequentialModel(int seed) {
+    runRequests(seed, this::createRequest, this::changePolicy);
+  }
+
+  /** Event time is turned on and off while the segment has ids and loads are in progress. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void datedLoadsMatchTheSequentialModel(int seed) {
+    runRequests(seed, this::createDatedRequest, this::changeEventTimePolicy);
+  }
+
+  private void runRequests(
+      int seed, Function<String, Request> requestFactory, Runnable policyChange) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     List<Request> updates = new ArrayList<>();
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      Request request = createRequest("load-" + index);
+      Request request = requestFactory.apply("load-" + index);
       requests.put(request.loadId(), request);
       if (request.isUpdate()) {
         updates.add(request);
@@ -89,7 +118,7 @@ class LoadProtocolTest extends StorageFixture {
         scheduler.startTask(() -> cancelLoad(request));
       }
       if (random.nextInt(4) == 0) {
-        scheduler.startTask(this::changePolicy);
+        scheduler.startTask(policyChange);
       }
       scheduler.runSteps(random.nextInt(3) == 0 ? 0 : random.nextInt(60));
     }
@@ -106,9 +135,31 @@ class LoadProtocolTest extends StorageFixture {
     if (kind == Kind.ROLLBACK && !hasData(targetVersion)) {
       kind = Kind.ADD;
     }
-    Set<Integer> ids =
-        random.ints(kind == Kind.REPLACE ? 6 : 2, 0, ID_COUNT).boxed().collect(Collectors.toSet());
-    return new Request(loadId, kind, ids, version, targetVersion);
+    return new Request(
+        loadId, kind, drawIds(kind == Kind.REPLACE ? 6 : 2), version, targetVersion, null);
+  }
+
+  /** Some requests do not fit the policy, and their times lie on both sides of each publication. */
+  private Request createDatedRequest(String loadId) {
+    int version = model.getVersion();
+    Kind kind =
+        hasData(version)
+            ? EVENT_TIME_KINDS.get(random.nextInt(EVENT_TIME_KINDS.size()))
+            : Kind.REPLACE;
+    boolean fitsPolicy = random.nextInt(6) > 0;
+    boolean isDated =
+        switch (kind) {
+          case REMOVE, FREEZE -> true;
+          case DELETE -> false;
+          default -> fitsPolicy == metadata.readPointer("a").pointer().policy().usesEventTime();
+        };
+    Instant asOf = Instant.ofEpochSecond(time.currentTimeMillis() / 1000 + random.nextInt(-12, 4));
+    return new Request(
+        loadId, kind, drawIds(kind == Kind.REPLACE ? 6 : 2), version, 0, isDated ? asOf : null);
+  }
+
+  private Set<Integer> drawIds(int count) {
+    return random.ints(count, 0, SequentialModel.ID_COUNT).boxed().collect(Collectors.toSet());
   }
 
   private boolean hasData(int version) {
@@ -136,9 +187,13 @@ class LoadProtocolTest extends StorageFixture {
         checkFailure(request, failure);
         return;
       }
-      IdSet ids = createIds(request);
-      update.setChange(
-          request.kind() == Kind.ADD ? IdUpdate.of(ids, null) : IdUpdate.of(null, ids));
+      IdSet added = request.kind() == Kind.ADD ? createIds(request.ids()) : null;
+      IdSet removed = request.kind() == Kind.ADD ? null : createIds(request.ids());
+      target.setChange(
+          update,
+          request.asOf() == null
+              ? IdUpdate.of(added, removed)
+              : IdUpdate.of(added, removed, request.asOf()));
       // The reply is checked at the moment at which its caller could get it.
       var _ =
           update.result.whenComplete(
@@ -153,8 +208,12 @@ class LoadProtocolTest extends StorageFixture {
 
   private VersionRecord sendLoad(Request request) {
     LoadOptions options = createOptions(request);
+    if (request.asOf() != null) {
+      return sendDatedReplacement(request, options.withAllowRemovals(true));
+    }
     return request.kind() == Kind.REPLACE
-        ? createPublisher().publishSegment("a", createIds(request), options.withAllowRemovals(true))
+        ? createPublisher()
+            .publishSegment("a", createIds(request.ids()), options.withAllowRemovals(true))
         : createPublisher()
             .publishAfterUpdates(
                 "a",
@@ -163,6 +222,21 @@ class LoadProtocolTest extends StorageFixture {
                     request.kind() == Kind.DELETE
                         ? load.publishTombstone()
                         : load.publishRollback(request.targetVersion(), _ -> {}));
+  }
+
+  private VersionRecord sendDatedReplacement(Request request, LoadOptions options) {
+    boolean isFreeze = request.kind() == Kind.FREEZE;
+    Set<Integer> input = isFreeze ? drawIds(6) : request.ids();
+    var replacement =
+        new TimedReplacement(
+            createIds(input),
+            request.asOf(),
+            isFreeze ? Map.of("query", "b") : Map.of(),
+            Map.of(
+                INPUT_NOTE, input.stream().map(String::valueOf).collect(Collectors.joining(" "))));
+    Publisher target = createPublisher();
+    var _ = target.searchHistory("a", replacement, options);
+    return target.publishReplacement("a", replacement, options);
   }
 
   private void cancelLoad(Request request) {
@@ -187,6 +261,16 @@ class LoadProtocolTest extends StorageFixture {
   private void changePolicy() {
     var policy =
         new SegmentPolicy(List.of(0.0, 0.3, 1.0, 1.0).get(random.nextInt(4)), Duration.ZERO);
+    sendPolicy(policy);
+  }
+
+  private void changeEventTimePolicy() {
+    sendPolicy(
+        SegmentPolicy.DEFAULT.withChanges(
+            random.nextInt(5) == 0 ? 0.3 : 1.0, null, random.nextInt(6) > 0, null, null));
+  }
+
+  private void sendPolicy(SegmentPolicy policy) {
     try {
       createPublisher().updatePolicy("a", _ -> policy);
     } catch (RoostException failure) {
@@ -249,7 +333,20 @@ class LoadProtocolTest extends StorageFixture {
       assertThat(model.hasConflict(request)).as("%s conflicts", request).isFalse();
       Set<Integer> removedIds = new HashSet<>(model.getState(model.getVersion()).ids());
       long maxRemovedCount = pointer.policy().getMaxRemovedCount(removedIds.size());
-      model.applyLoad(request);
+      if (request.kind() != Kind.DELETE) {
+        assertThat(request.asOf() != null).isEqualTo(pointer.policy().usesEventTime());
+      }
+      if (request.asOf() == null) {
+        model.applyLoad(request, record.publishedAt());
+      } else if (request.kind() == Kind.FREEZE) {
+        model.applyDatedLoad(
+            request,
+            Stream.of(record.notes().get(INPUT_NOTE).split(" "))
+                .map(Integer::valueOf)
+                .collect(Collectors.toSet()));
+      } else {
+        model.applyDatedLoad(request, request.ids());
+      }
       removedIds.removeAll(model.getState(model.getVersion()).ids());
       assertThat((long) removedIds.size()).isLessThanOrEqualTo(maxRemovedCount);
     }
@@ -313,7 +410,7 @@ class LoadProtocolTest extends StorageFixture {
         .withAllowEmpty(true);
   }
 
-  private static IdSet createIds(Request request) {
-    return IdSet.of(request.ids().stream().mapToInt(id -> id).toArray());
+  private static IdSet createIds(Set<Integer> ids) {
+    return IdSet.of(ids.stream().mapToInt(id -> id).toArray());
   }
 }
