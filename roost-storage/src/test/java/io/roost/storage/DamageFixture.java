@@ -35,10 +35,7 @@ public abstract class DamageFixture extends StorageFixture {
       publisher.publishSegment(
           "vip",
           IdSet.of(version),
-          LoadOptions.DEFAULT
-              .withLoadId("load-" + version)
-              .withStartVersion(publisher.readVersion("vip"))
-              .withAllowRemovals(true));
+          LoadOptions.DEFAULT.withLoadId("load-" + version).withAllowRemovals(true));
       pointerCopies.put(version, store.get(POINTER_KEY).orElseThrow().content());
     }
   }

@@ -28,8 +28,7 @@ public final class LoadFlags {
   @Option(
       names = "--load-id",
       paramLabel = "ID",
-      description =
-          "Makes the command safe to repeat: an ID that won prints its original version. A load that can drop added ids also needs --start-version or --base.")
+      description = "Makes the command safe to repeat: an ID that won prints its original version.")
   @Nullable String loadId;
 
   @Option(names = "--note", paramLabel = "NAME=VALUE", description = "Adds a note to the history.")

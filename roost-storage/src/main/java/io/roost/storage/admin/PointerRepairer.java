@@ -435,8 +435,9 @@ public final class PointerRepairer {
       }
       nextGaps = nextGaps.withFloor(lastVersion, floor);
       findSourceRecord(content)
-          .flatMap(
-              source -> EventTimeState.formatCopyNote(source, settings.revisedPolicy().policy()))
+          .flatMap(source ->
+              EventTimeState.formatCopyNote(
+                  metadata, gaps, source, settings.revisedPolicy().policy()))
           .ifPresent(note -> notes.put(EventTimeState.NOTE, note));
       return new RebuiltHistory(
           Outcome.REPUBLISHED,

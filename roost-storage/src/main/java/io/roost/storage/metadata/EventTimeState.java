@@ -63,11 +63,32 @@ public record EventTimeState(
                 fields.length > 4 ? fields[4] : record.version()));
   }
 
+  /** As {@link #parseNote}, but derives the state of a dated update whose record alone is lost. */
+  public static Optional<EventTimeState> readState(
+      MetadataReader metadata, VersionGaps gaps, VersionRecord record) {
+    return parseNote(record)
+        .or(() ->
+            UpdateIds.recoverEvents(metadata, record)
+                .flatMap(events ->
+                    MetadataReader.ignoreCorruption(() ->
+                            metadata.findArchivedRecord(
+                                record.segment(), gaps.getPredecessor(record.version())))
+                        .flatMap(parent -> parent)
+                        .flatMap(parent -> readExactState(metadata, gaps, parent))
+                        .map(state -> state.withEvents(events))));
+  }
+
+  private static Optional<EventTimeState> readExactState(
+      MetadataReader metadata, VersionGaps gaps, VersionRecord record) {
+    return record.isReconstructed()
+        ? readState(metadata, gaps, record)
+        : Optional.of(of(record, record.publishedAt()));
+  }
+
   /** Returns the note of a repair's version that has exactly the ids of {@code source}. */
-  public static Optional<String> formatCopyNote(VersionRecord source, SegmentPolicy policy) {
-    return (policy.usesEventTime() && !source.isReconstructed()
-            ? Optional.of(of(source, source.publishedAt()))
-            : parseNote(source))
+  public static Optional<String> formatCopyNote(
+      MetadataReader metadata, VersionGaps gaps, VersionRecord source, SegmentPolicy policy) {
+    return (policy.usesEventTime() ? readExactState(metadata, gaps, source) : parseNote(source))
         .map(EventTimeState::formatNote);
   }
 

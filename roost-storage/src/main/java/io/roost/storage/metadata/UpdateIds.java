@@ -53,7 +53,7 @@ public record UpdateIds(
   private static final int BUFFER_BYTES_PER_ID = 48;
 
   /** From this count, parallel reads on a slow link could exceed the timeout of a whole request. */
-  private static final int MIN_LARGE_ID_COUNT = 1 << 13;
+  public static final int MIN_LARGE_ID_COUNT = 1 << 13;
 
   private static final Pattern ID_COUNT = Pattern.compile("[+-](\\d{1,10}):\\p{XDigit}{8}");
 
@@ -232,6 +232,23 @@ public record UpdateIds(
                 ErrorCode.VERSION_EXPIRED,
                 "the load's start version or as_of is older than the kept updates of %s: a repair has declared the ids of version %d lost"
                     .formatted(record.segment(), record.version())));
+  }
+
+  /**
+   * Returns the events of a version whose record was reconstructed from the catalog, if it was an
+   * update with event times and its ids are intact. A replacement that is stored as an update has
+   * no loads.
+   */
+  public static Optional<Events> recoverEvents(MetadataReader metadata, VersionRecord record) {
+    if (!record.isReconstructed() || record.isDeleted()) {
+      return Optional.empty();
+    }
+    String key = getKey(record);
+    return MetadataReader.ignoreCorruption(
+            () -> metadata.readLargeObject(key, bytes -> decodeIds(key, bytes)))
+        .flatMap(stored -> stored.flatMap(ids -> ids))
+        .filter(ids -> ids.stamps.isPresent() && !ids.loads.isEmpty())
+        .map(UpdateIds::getEvents);
   }
 
   /** Returns the verified bytes of the ids of {@code update}, or empty if they were collected. */

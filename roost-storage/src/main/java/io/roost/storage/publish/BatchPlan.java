@@ -50,11 +50,12 @@ final class BatchPlan {
   private final EventTimeState state;
 
   /** Applies the guards. {@link PendingUpdate#refreshAbort} must have run for {@code pointer}. */
-  BatchPlan(Pointer pointer, SegmentObject base, List<PendingUpdate> updates, Instant now) {
+  BatchPlan(
+      Pointer pointer, SegmentObject base, List<PendingUpdate> updates, EventHistory history) {
     this.pointer = pointer;
-    this.now = now;
+    this.now = history.getCurrentTime();
     this.base = base;
-    this.state = EventTimeState.of(pointer, now);
+    this.state = history.getState(pointer);
     this.cardinality = base.getCardinality();
     this.namedIds =
         updates.stream()

@@ -6,12 +6,14 @@ import io.roost.storage.SingleFlight;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
 import java.lang.ref.SoftReference;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,8 @@ final class EventHistory {
   /** The late updates that wait for the next pass of their class. */
   private record LateQueue(Queue<LateUpdate> updates, SingleFlight pass) {}
 
+  private record RecoveredState(VersionRecord record, Optional<EventTimeState> state) {}
+
   private final SegmentPublisher publisher;
   private final Semaphore permits;
 
@@ -45,6 +49,9 @@ final class EventHistory {
 
   /** Guarded by {@code this}. */
   private SoftReference<@Nullable EventIdCollector> datedIds = new SoftReference<>(null);
+
+  /** The state of the latest version that had a reconstructed record. */
+  private volatile @Nullable RecoveredState recovered;
 
   /** {@code permits} come from {@link EventReader#createPermits}. */
   EventHistory(SegmentPublisher publisher, Semaphore permits) {
@@ -57,7 +64,18 @@ final class EventHistory {
   }
 
   EventTimeState getState(Pointer pointer) {
-    return EventTimeState.of(pointer, getCurrentTime());
+    VersionRecord record = pointer.history().isEmpty() ? null : pointer.history().getLast();
+    if (record == null || !record.isReconstructed()) {
+      return EventTimeState.of(pointer, getCurrentTime());
+    }
+    RecoveredState known = recovered;
+    if (known == null || !known.record.equals(record)) {
+      known =
+          new RecoveredState(
+              record, EventTimeState.readState(publisher.metadata, pointer.gaps(), record));
+      recovered = known;
+    }
+    return known.state.orElseGet(() -> EventTimeState.of(pointer, getCurrentTime()));
   }
 
   /**
@@ -69,9 +87,15 @@ final class EventHistory {
   void searchIfLate(Pointer hint, PendingEvents events) {
     EventTimeState state = getState(hint);
     long minStamp = events.getMinStamp(state);
-    EventTimeState oldest =
-        hint.history().stream().findFirst().flatMap(EventTimeState::parseNote).orElse(null);
-    if (oldest == null || (oldest.maxStamp() <= minStamp && !state.precedesUndatedIds(minStamp))) {
+    long recentStamp =
+        hint.history().stream()
+            .findFirst()
+            .flatMap(EventTimeState::parseNote)
+            .orElse(state)
+            .maxStamp();
+    boolean hasOlderVersions =
+        hint.history().stream().limit(1).anyMatch(oldest -> oldest.version() > state.baseVersion());
+    if (!hasOlderVersions || (recentStamp <= minStamp && !state.precedesUndatedIds(minStamp))) {
       return;
     }
     long lateness = Math.max(0, state.maxStamp() - minStamp);

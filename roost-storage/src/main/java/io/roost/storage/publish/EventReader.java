@@ -38,7 +38,7 @@ final class EventReader {
   private static final long UNKNOWN_STAMP = -1;
 
   /**
-   * What a pass needs of a version. {@code record} lacks its source and its combined loads.
+   * What a pass needs of a version. {@code record} may lack its source and its combined loads.
    *
    * @param parentVersion the latest earlier version whose events count
    */
@@ -88,7 +88,7 @@ final class EventReader {
         if (maxStamp <= minStamp) {
           break;
         }
-        if (VersionKind.hasUpdateSummary(current.record.notes())) {
+        if (VersionKind.hasUpdateSummary(current.record.notes()) || isRecovered(current.record)) {
           updates.add(current);
         }
         version = current.parentVersion;
@@ -160,7 +160,11 @@ final class EventReader {
   }
 
   private Events passEvents(VersionRecord record, List<? extends EventSearch> active) {
-    Events events = UpdateIds.readIds(publisher.metadata, record).getEvents();
+    Events events =
+        isRecovered(record)
+            ? UpdateIds.recoverEvents(publisher.metadata, record)
+                .orElseThrow(() -> UpdateIds.createExpiryError(record))
+            : UpdateIds.readIds(publisher.metadata, record).getEvents();
     active.stream()
         .filter(search -> search.searchedVersion < record.version())
         .forEach(search -> search.acceptEvents(events));
@@ -189,8 +193,20 @@ final class EventReader {
     if (record.isSkipped()) {
       return new Version(record, Long.MAX_VALUE, predecessor, 0);
     }
+    if (isRecovered(record)) {
+      long maxStamp =
+          callWithPermits(
+                  MAX_ID_COUNT,
+                  () -> EventTimeState.readState(publisher.metadata, pointer.gaps(), record))
+              .map(EventTimeState::maxStamp)
+              .orElse(UNKNOWN_STAMP);
+      return new Version(record, maxStamp, predecessor, MAX_ID_COUNT);
+    }
     Map<String, String> notes = new HashMap<>(record.notes());
-    notes.remove(CombinedLoads.NOTE);
+    // The counts of the loads select how a large object is read.
+    if (UpdateIds.countIds(record) < UpdateIds.MIN_LARGE_ID_COUNT) {
+      notes.remove(CombinedLoads.NOTE);
+    }
     return new Version(
         new VersionRecord(
             record.segment(),
@@ -206,6 +222,11 @@ final class EventReader {
             ? pointer.gaps().roundDown(VersionKind.findRollbackTarget(record).orElse(predecessor))
             : predecessor,
         UpdateIds.countIds(record));
+  }
+
+  /** Returns whether only the object of the version is known. */
+  private static boolean isRecovered(VersionRecord record) {
+    return record.isReconstructed() && !record.isLost();
   }
 
   private <T> T callWithPermits(long idCount, Supplier<T> read) {

@@ -49,7 +49,6 @@ final class SegmentPublisher {
   final TicketLock lock;
   final RebaseRules rules;
   final AbortLog aborts;
-  final UpdateMatcher matcher;
   final EventHistory events;
   final VersionTimeline timeline;
   private final StartSelector starts;
@@ -86,7 +85,6 @@ final class SegmentPublisher {
     this.links = new HistoryLinks(metadata, environment, scanPermits);
     this.loadIndex = new LoadIndex(store, environment, links, segment);
     this.lock = new TicketLock(store, environment, segment);
-    this.matcher = new UpdateMatcher(metadata);
     this.startPointer = Pointer.createInitial(segment);
     this.rules = new RebaseRules(this);
     this.aborts = new AbortLog(this);
@@ -115,14 +113,10 @@ final class SegmentPublisher {
   }
 
   LoadOptions startLoad(LoadOptions options) {
-    return startLoad(options, false);
-  }
-
-  LoadOptions startLoad(LoadOptions options, boolean isRemoval) {
     long readStartNanos = getNanoTime();
     timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
     return options.needsStart()
-        ? starts.fixStart(options, isRemoval, readPointerToFixStart(), readStartNanos)
+        ? starts.fixStart(options, readPointerToFixStart(), readStartNanos)
         : options;
   }
 
@@ -151,16 +145,15 @@ final class SegmentPublisher {
         Objects.requireNonNullElseGet(latestPointer.get(), () -> Pointer.createInitial(segment));
     CompletableFuture<Optional<LoadLookup>> earlyLookup =
         CompletableFuture.supplyAsync(
-                () -> Optional.of(lookUpLoad(expected, requested.getLoadName())),
-                environment.executor())
+                () -> Optional.of(lookUpLoad(expected, requested.loadId())), environment.executor())
             .exceptionally(_ -> Optional.empty());
     boolean fixesStart = isRemoval && requested.needsStart();
     Pointer shared = fixesStart ? readPointerToFixStart() : readStartPointer();
     LoadOptions options =
-        fixesStart ? starts.fixStart(requested, true, shared, readStartNanos) : requested;
+        fixesStart ? starts.fixStart(requested, shared, readStartNanos) : requested;
     Long startVersion = options.startVersion();
     if (startVersion == null) {
-      var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true);
+      var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true, null);
       startVersion = starts.answerQuery(query, shared, arrivalNanos).version();
     }
     // Only a verified pointer tells a wrong start version from damage.
@@ -169,11 +162,11 @@ final class SegmentPublisher {
     LoadLookup lookup =
         (continuesPointer(pointer, expected) ? earlyLookup.join() : Optional.<LoadLookup>empty())
             .filter(early -> pointer.equals(expected) || isUnused(early, pointer))
-            .orElseGet(() -> lookUpLoad(pointer, options.getLoadName()));
+            .orElseGet(() -> lookUpLoad(pointer, options.loadId()));
     if (pointer.getData() == null && !lookup.hasWon()) {
       throw Load.createMissingBaseError(segment);
     }
-    return new PendingUpdate(pointer, startVersion, lookup, options, matcher);
+    return new PendingUpdate(pointer, startVersion, lookup, options);
   }
 
   /** Returns whether the short history of {@code pointer} has every version since {@code old}. */
@@ -193,28 +186,25 @@ final class SegmentPublisher {
   }
 
   private LoadLookup lookUpStartedLoad(Pointer pointer, LoadOptions started) {
-    LoadLookup lookup = lookUpLoad(pointer, started.getLoadName());
+    LoadLookup lookup = lookUpLoad(pointer, started.loadId());
     return started.loadId() == null
         ? LoadLookup.createUnused(GeneratedLoadIds.formatId(lookup.loadId(), started))
         : lookup;
   }
 
-  /** Generates a load id if {@code name} is null. */
-  LoadLookup lookUpLoad(Pointer pointer, @Nullable LoadName name) {
-    if (name == null) {
+  /** Generates a load id if {@code loadId} is null. */
+  LoadLookup lookUpLoad(Pointer pointer, @Nullable String loadId) {
+    if (loadId == null) {
       return LoadLookup.createUnused(
           new UUID(environment.random().nextLong(), environment.random().nextLong()).toString());
     }
-    LoadLookup lookup = LoadLookup.createUnused(name);
+    LoadLookup lookup = LoadLookup.createUnused(loadId);
     while (true) {
       VersionRecord record = loadIndex.findLoad(pointer, lookup.storedId()).orElse(null);
-      if (record != null && lookup.isTakenIn(record)) {
-        lookup = lookup.withAlternativeId();
-      } else if (record != null && links.isUndone(pointer, record.version())) {
-        lookup = lookup.withUndone(record);
-      } else {
+      if (record == null || !links.isUndone(pointer, record.version())) {
         return lookup.withCommitted(record);
       }
+      lookup = lookup.withUndone(record);
     }
   }
 
@@ -258,7 +248,7 @@ final class SegmentPublisher {
           lease.recordResult(record);
           return record;
         } catch (AttemptLostException loss) {
-          if (!isRebased && settleConflict(options)) {
+          if (!isRebased) {
             throw loss;
           }
         }
@@ -278,32 +268,21 @@ final class SegmentPublisher {
   /** Reads the later events without the lock, so that updates continue meanwhile. */
   @Nullable SegmentVersion searchHistory(LoadOptions options, TimedReplacement replacement) {
     Pointer pointer = readStartPointer();
-    if (!lookUpLoad(pointer, options.getLoadName()).hasWon()) {
+    if (!lookUpLoad(pointer, options.loadId()).hasWon()) {
       replacement.searchHistory(events, pointer);
     }
     return pointer.getData();
   }
 
-  /**
-   * Makes the conflict of an attempt with a base hold for those without, which can pass later
-   * versions. Returns false if one of them has won.
-   */
-  private boolean settleConflict(LoadOptions options) {
-    LoadName name = options.getLoadName();
-    return name == null
-        || !options.hasStartRecord()
-        || aborts.abortLoad(name, AbortLog.createCancellation(name.loadId())).committed() == null;
-  }
-
   /** Returns empty once no attempt of the load can commit, or else the version that it has won. */
-  Optional<VersionRecord> abortLoad(LoadName name, AbortRecord abort) {
-    LoadLookup lookup = lookUpLoad(readPointer().getPointer(), name);
+  Optional<VersionRecord> abortLoad(AbortRecord abort) {
+    LoadLookup lookup = lookUpLoad(readPointer().getPointer(), abort.loadId());
     if (lookup.committed() == null) {
-      lookup = aborts.abortLoad(name, abort);
+      lookup = aborts.abortLoad(abort);
     }
     if (lookup.committed() == null) {
       if (abort.request().isEmpty()) {
-        lookup.checkNotUndone(); // A cancellation must not report that an undone load never won.
+        lookup.checkReplay(null); // A cancellation must not report that an undone load never won.
       }
       return Optional.empty();
     }

@@ -22,57 +22,48 @@ final class StartRecords {
   }
 
   /**
-   * Returns the start of {@code name}. If it has none, this records {@code version}.
+   * Returns the start of {@code loadId}. If it has none, this records {@code version}.
    *
-   * @param isBase whether the attempt names {@code version} as its base
    * @param beforeWrite checks {@code version}, or is null if that is valid
    */
-  StartRecord resolveStart(
-      LoadName name,
-      long version,
-      boolean isBase,
-      boolean isDryRun,
-      @Nullable Runnable beforeWrite) {
-    OptionalLong generated = GeneratedLoadIds.findStartVersion(name.loadId());
+  long resolveStart(String loadId, long version, boolean isDryRun, @Nullable Runnable beforeWrite) {
+    OptionalLong generated = GeneratedLoadIds.findStartVersion(loadId);
     if (generated.isPresent()) {
-      return new StartRecord(generated.getAsLong(), false, "");
+      return generated.getAsLong();
     }
-    var offered = new StartRecord(version, isBase, name.getRecordedName());
-    for (String id = name.loadId(); ; id = name.formatAlternative(id)) {
-      StartRecord record =
-          resolveRecord(StartRecord.getKey(publisher.segment, id), offered, isDryRun, beforeWrite);
-      if (name.acceptsToken(record.tokenName())) {
-        return record;
-      }
-    }
-  }
-
-  private StartRecord resolveRecord(
-      String key, StartRecord offered, boolean isDryRun, @Nullable Runnable beforeWrite) {
-    byte[] content = offered.encode(key);
+    String key = StartRecord.getKey(publisher.segment, loadId);
+    byte[] content = StartRecord.encodeVersion(key, version);
     // Most load ids are new.
     if (beforeWrite == null
         && !isDryRun
         && publisher.store.tryPut(
             key, content, WriteCondition.IF_ABSENT, publisher.environment.createRetrier())) {
-      return offered;
+      return version;
     }
     return Backoff.retryConditionalWrite(
         publisher.environment,
         () -> {
-          Optional<StartRecord> stored = readRecord(key);
+          Optional<Long> stored = readRecord(key);
           if (stored.isEmpty() && !isDryRun) {
             Optional.ofNullable(beforeWrite).ifPresent(Runnable::run);
             publisher.store.put(key, content, WriteCondition.IF_ABSENT);
           }
-          return stored.orElse(offered);
+          return stored.orElse(version);
         });
   }
 
+  /** Returns whether an attempt of {@code loadId} named no base and started at {@code version}. */
+  boolean hasUnnamedBase(String loadId, long version) {
+    return GeneratedLoadIds.findStartVersion(loadId).isPresent()
+        ? GeneratedLoadIds.hasUnnamedBase(loadId, version)
+        : readRecord(StartRecord.getKey(publisher.segment, loadId)).equals(Optional.of(version));
+  }
+
   /** A corrupt record counts as version 0, with which a repeat can undo nothing. */
-  private Optional<StartRecord> readRecord(String key) {
+  private Optional<Long> readRecord(String key) {
     return MetadataReader.ignoreCorruption(() ->
-            publisher.metadata.readObject(key, object -> StartRecord.decode(key, object.content())))
-        .orElse(Optional.of(new StartRecord(0, false, "")));
+            publisher.metadata.readObject(
+                key, object -> StartRecord.decodeVersion(key, object.content())))
+        .orElse(Optional.of(0L));
   }
 }

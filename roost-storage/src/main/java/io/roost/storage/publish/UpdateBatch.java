@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.UpdateIds;
@@ -188,9 +189,7 @@ public final class UpdateBatch {
     Load load = base.createUpdate(update.options.withStartVersion(null), update.lookup, onCommit);
     try {
       // The update compares the content itself, so a reused load id fails only its own request.
-      VersionRecord record = load.publishUpdate(update.getChange(), _ -> true);
-      update.isOriginal = load.hasUploaded(record);
-      acceptVersion(base, record);
+      acceptVersion(base, load.publishUpdate(update.getChange(), _ -> true));
       return true;
     } catch (RoostException failure) {
       if (failure instanceof AttemptLostException
@@ -224,7 +223,6 @@ public final class UpdateBatch {
             }
           };
       VersionRecord record = publishCombined(base, accepted, plan.sumAccepted(), guard);
-      accepted.forEach(update -> update.isOriginal = true);
       acceptVersion(base, record);
       reportConflicts(plan, record);
     }
@@ -240,7 +238,7 @@ public final class UpdateBatch {
             .toList(),
         AbortLog.PARALLELISM,
         update -> update.refreshAbort(pointer, publisher.aborts));
-    return new BatchPlan(pointer, baseIds, candidates, publisher.events.getCurrentTime());
+    return new BatchPlan(pointer, baseIds, candidates, publisher.events);
   }
 
   /** The version has a generated load id, and the sources and notes of {@code accepted}. */
@@ -286,10 +284,8 @@ public final class UpdateBatch {
   private void acknowledgeUpdates(@Nullable VersionRecord record) {
     for (PendingUpdate update : listPending()) {
       VersionRecord won = repeats.getOrDefault(update.lookup.storedId(), record);
-      if (won != null
-          && won.containsLoad(update.lookup.storedId())
-          && (update.isOriginal || !update.lookup.isTakenIn(won))) {
-        update.result.complete(won);
+      if (won != null && won.containsLoad(update.lookup.storedId())) {
+        update.acknowledgeVersion(won);
       }
     }
   }
@@ -304,16 +300,15 @@ public final class UpdateBatch {
   /** A load that another attempt has committed stays pending, and becomes a repeat. */
   private void reportRefusals(Map<PendingUpdate, BatchPlan.Refusal> refusals) {
     // A generated load id has no other attempt.
-    List<AbortLog.Abort> aborts =
+    List<AbortRecord> records =
         refusals.entrySet().stream()
             .filter(refusal -> refusal.getKey().options.loadId() != null)
-            .map(refusal ->
-                new AbortLog.Abort(refusal.getKey().lookup.name(), refusal.getValue().record()))
+            .map(refusal -> refusal.getValue().record())
             .toList();
-    Map<LoadName, LoadLookup> lookups =
-        aborts.isEmpty() ? Map.of() : publisher.aborts.abortLoads(aborts);
+    Map<String, LoadLookup> lookups =
+        records.isEmpty() ? Map.of() : publisher.aborts.abortLoads(records);
     refusals.forEach((update, refusal) -> {
-      if (lookups.getOrDefault(update.lookup.name(), update.lookup).committed() == null) {
+      if (lookups.getOrDefault(update.lookup.loadId(), update.lookup).committed() == null) {
         update.result.completeExceptionally(refusal.error());
       }
     });

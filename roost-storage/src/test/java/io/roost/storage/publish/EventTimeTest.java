@@ -257,6 +257,31 @@ class EventTimeTest extends StorageFixture {
     assertContent("list", 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpdateThatOnlyTheCatalogKnowsKeepsTheEvents(boolean isRepublished) {
+    createSegment("list");
+    IntStream.of(1, 7, 8).forEach(id -> publishEvent(publisher, new Event(id, true, 10)));
+    publishEvent(publisher, new Event(7, false, 20));
+    store.delete(VersionRecord.getKey("list", 5));
+    store.delete(Pointer.getKey("list"));
+    assertThat(
+            new PointerRepairer(store, environment)
+                .repairPointer("list", null)
+                .pointer()
+                .history()
+                .getLast()
+                .isReconstructed())
+        .isTrue();
+    if (isRepublished) {
+      republishByRepair("list");
+    }
+
+    publishEvent(publisher, new Event(8, false, 30));
+    publishEvent(publisher, new Event(7, true, 10));
+    assertContent("list", 1);
+  }
+
   @Test
   void aRepairWithAnEarlierObjectKeepsOnlyItsEvents() {
     createSegment("list");

@@ -45,6 +45,7 @@ class LateEventTest extends UpdateFixture {
     Publisher target =
         createPublisher(
             environment,
+            Operation.GET,
             request -> {
               gate.join();
               readCount.incrementAndGet();
@@ -86,6 +87,7 @@ class LateEventTest extends UpdateFixture {
         createPublisher(
             new StorageEnvironment(
                 time, new Random(1), VirtualThreads::startThread, Duration.ofSeconds(30)),
+            Operation.OPEN_STREAM,
             request -> {
               maxActiveCount.accumulateAndGet(activeCount.incrementAndGet(), Math::max);
               LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
@@ -114,8 +116,8 @@ class LateEventTest extends UpdateFixture {
   }
 
   private Publisher createPublisher(
-      StorageEnvironment threads, Function<Supplier<?>, Object> updateReader) {
-    return new Publisher(interceptAll(Operation.GET, UPDATE_PREFIX, updateReader), threads);
+      StorageEnvironment threads, Operation operation, Function<Supplier<?>, Object> updateReader) {
+    return new Publisher(interceptAll(operation, UPDATE_PREFIX, updateReader), threads);
   }
 
   private static IdUpdate createAddition(Instant asOf, int... ids) {

@@ -196,7 +196,7 @@ final class LoadEndpoints {
       String query,
       LoadOptions options,
       Function<LoadOptions, Map<String, ?>> load) {
-    LoadOptions resolved = preconditions.resolveLoadId(request, options);
+    LoadOptions resolved = Preconditions.resolveLoadId(request, options);
     Supplier<Map<String, ?>> run = () -> refusals.runLoad(request, query, resolved, load);
     return resolved.loadId() == null ? runUnidentified(run) : run.get();
   }
@@ -250,8 +250,7 @@ final class LoadEndpoints {
             request.getFlag("dry_run"),
             callerCheck,
             caller::checkConnection,
-            false,
-            tokenName));
+            false));
   }
 
   private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {
