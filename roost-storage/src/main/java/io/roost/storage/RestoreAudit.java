@@ -37,17 +37,20 @@ public final class RestoreAudit {
     retrier.run(() -> store.put(KEY, content, WriteCondition.NONE));
   }
 
-  /** Returns whether any restore has recorded its result. */
-  public boolean isRecorded() {
-    return retrier.call(() -> store.get(KEY)).isPresent();
+  /** Returns the floor of the latest restore that has recorded its result, or 0. */
+  public long readVersionFloor() {
+    return readFields().stream().findFirst().map(HexFormat::fromHexDigitsToLong).orElse(0L);
   }
 
   /** Returns true unless the restore with {@code versionFloor} is known to have left it intact. */
   public boolean mayHaveDamaged(String segment, long versionFloor) {
-    List<String> fields =
-        retrier.call(() -> store.get(KEY)).map(StoreIdentity::decodeNonces).orElse(List.of());
+    List<String> fields = readFields();
     return fields.indexOf(HexFormat.of().toHexDigits(versionFloor)) != 0
         || fields.contains(hashName(segment));
+  }
+
+  private List<String> readFields() {
+    return retrier.call(() -> store.get(KEY)).map(StoreIdentity::decodeNonces).orElse(List.of());
   }
 
   private static String hashName(String segment) {

@@ -56,6 +56,9 @@ public final class RestoreGuard {
   private final SingleFlight check = new SingleFlight();
   private volatile @Nullable Marker verifiedOrigin;
 
+  /** Whether the last read found neither the floor nor its copy. */
+  private volatile boolean isFloorAbsent;
+
   public RestoreGuard(ObjectStore store, StoreRetrier retrier) {
     this.store = store;
     this.retrier = retrier;
@@ -188,7 +191,11 @@ public final class RestoreGuard {
   /** Makes every segment skip the numbers that the restored copy may lack. */
   private long raiseVersionFloor(TimeSource time) {
     long floor =
-        computeFloor(time, readObject(FLOOR_KEY).flatMap(RestoreGuard::decodeFloor).orElse(0L));
+        computeFloor(
+            time,
+            readObject(FLOOR_KEY)
+                .flatMap(RestoreGuard::decodeFloor)
+                .orElseGet(this::readLostFloor));
     retrier.run(() -> store.put(FLOOR_KEY, encodeFloor(floor), WriteCondition.NONE));
     return floor;
   }
@@ -204,16 +211,26 @@ public final class RestoreGuard {
   public long readVersionFloor() {
     StoredObject object = readObject(FLOOR_KEY).orElse(null);
     if (object == null) {
-      return 0;
+      return readLostFloor();
     }
     if (decodeRestoreId(object).isPresent()) {
       throw createRunningRestoreError();
     }
-    return decodeFloor(object)
-        .orElseThrow(() ->
-            new RoostException(
-                ErrorCode.CORRUPT_DATA,
-                FLOOR_KEY + " is corrupt; run `roost rebuild-catalog --restored`"));
+    long floor =
+        decodeFloor(object)
+            .orElseThrow(() ->
+                new RoostException(
+                    ErrorCode.CORRUPT_DATA,
+                    FLOOR_KEY + " is corrupt; run `roost rebuild-catalog --restored`"));
+    isFloorAbsent = false;
+    return floor;
+  }
+
+  /** Returns the audit's copy of the floor. A store that was never restored costs one read. */
+  private long readLostFloor() {
+    long floor = isFloorAbsent ? 0 : new RestoreAudit(store, retrier).readVersionFloor();
+    isFloorAbsent = floor == 0;
+    return floor;
   }
 
   private static byte[] encodeFloor(long floor) {

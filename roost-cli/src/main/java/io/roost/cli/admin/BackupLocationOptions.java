@@ -23,8 +23,14 @@ final class BackupLocationOptions {
       paramLabel = "URL",
       description =
           "The endpoint of an s3:// LOCATION, or '' for Amazon S3. Default: the store's."
-              + " ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY give it its own credentials.")
+              + " ROOST_BACKUP_ACCESS_KEY_ID, ROOST_BACKUP_SECRET_ACCESS_KEY and any ROOST_BACKUP_SESSION_TOKEN give it its own credentials.")
   @Nullable String endpointList;
+
+  @Option(
+      names = "--backup-region",
+      paramLabel = "REGION",
+      description = "The region of an s3:// LOCATION. Default: the store's.")
+  @Nullable String region;
 
   ObjectStore openLocation(String location, StoreOptions storeOptions) {
     if (!location.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
@@ -38,6 +44,9 @@ final class BackupLocationOptions {
           new StoreLocation(
               parsed.bucket(), parsed.prefix(), store.endpoints(), store.credentials());
     }
+    if (region != null) {
+      parsed = parsed.withRegion(region);
+    }
     String accessKeyId = System.getenv("ROOST_BACKUP_ACCESS_KEY_ID");
     String secretAccessKey = System.getenv("ROOST_BACKUP_SECRET_ACCESS_KEY");
     if (accessKeyId == null && secretAccessKey == null) {
@@ -47,7 +56,10 @@ final class BackupLocationOptions {
       throw Arguments.createError(
           "set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY, or neither");
     }
-    return parsed.withCredentials(accessKeyId, secretAccessKey).open();
+    String sessionToken = System.getenv("ROOST_BACKUP_SESSION_TOKEN");
+    return parsed
+        .withCredentials(new StoreLocation.Credentials(accessKeyId, secretAccessKey, sessionToken))
+        .open();
   }
 
   /** A backup to a mistyped URL would succeed in a directory where nobody looks for it. */
@@ -60,8 +72,8 @@ final class BackupLocationOptions {
           "LOCATION %s looks like a mistyped URL or an unexpanded path; pass s3://BUCKET/PREFIX, or the absolute path of a directory"
               .formatted(Arguments.quoteValue(location)));
     }
-    if (endpointList != null) {
-      throw Arguments.createError("--backup-endpoint needs an s3:// LOCATION");
+    if (endpointList != null || region != null) {
+      throw Arguments.createError("--backup-endpoint and --backup-region need an s3:// LOCATION");
     }
   }
 }

@@ -168,7 +168,14 @@ final class ObjectRecomputer {
       updates.addFirst(version);
     }
     long target = VersionKind.findRollbackTarget(record).orElse(0);
-    return target == 0 ? predecessor : target;
+    if (target > 0) {
+      return target;
+    }
+    // The numbers between a repair's version and its source have no content.
+    return ObjectKey.parse(record.notes().getOrDefault(PointerRepairer.COPY_NOTE, ""))
+        .map(ObjectKey::version)
+        .filter(source -> source < record.version())
+        .orElse(predecessor);
   }
 
   private Optional<IdSet> applyUpdates(IdSet base, Deque<Long> updates) {

@@ -99,7 +99,7 @@ public final class PointerRepairer {
   public static final String TOMBSTONE_KEY = "none";
 
   /** The key of the object whose ids a repair's version has. */
-  private static final String COPY_NOTE = "copy_of";
+  static final String COPY_NOTE = "copy_of";
 
   /** The version after which the gap before a repair's version starts, although records follow. */
   private static final String GAP_NOTE = "gap_after";

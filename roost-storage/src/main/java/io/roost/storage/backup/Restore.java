@@ -233,7 +233,7 @@ public final class Restore {
       long versionFloor,
       SortedMap<String, RestoredSegment> restored) {
     var audit = new RestoreAudit(store, environment.createRetrier());
-    if (!audit.isRecorded()) {
+    if (audit.readVersionFloor() == 0) {
       audit.recordDamage(versionFloor, List.of());
     }
     Stream<String> skippedSegments =

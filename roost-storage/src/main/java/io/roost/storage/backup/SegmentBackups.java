@@ -58,10 +58,10 @@ public final class SegmentBackups implements BackupSource {
 
   @Override
   public boolean restoreHistory(ObjectStore store) {
-    var view = new UnreadableKeyStore(store, environment);
-    var metadata = new MetadataReader(view, environment.createRetrier());
+    var metadata =
+        new MetadataReader(new UnreadableKeyStore(store, environment), environment.createRetrier());
     return MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment).pointer())
-        .map(pointer -> new HistoryRestorer(view, metadata, pointer).restoreKeys())
+        .map(pointer -> new HistoryRestorer(store, metadata, pointer).restoreKeys())
         .orElse(false);
   }
 
@@ -77,7 +77,9 @@ public final class SegmentBackups implements BackupSource {
       this.store = store;
       this.metadata = metadata;
       this.pointer = pointer;
-      this.keptVersion = UpdateMarker.FIRST_KEPT.readVersion(metadata, segment);
+      this.keptVersion =
+          UpdateMarker.FIRST_KEPT.readVersion(
+              new MetadataReader(store, environment.createRetrier()), segment);
     }
 
     boolean restoreKeys() {

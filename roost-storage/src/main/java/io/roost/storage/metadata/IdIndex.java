@@ -3,6 +3,7 @@ package io.roost.storage.metadata;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.UnreadableKeyStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
@@ -92,7 +93,9 @@ public final class IdIndex {
     try {
       return block == null
           ? listVersions(span)
-          : selectExisting(retrier.readVerified(() -> block.readVersions(store, id)));
+          : selectExisting(
+              retrier.readVerified(
+                  () -> block.readVersions(new UnreadableKeyStore(store, environment), id)));
     } catch (RoostException failure) {
       boolean isUnusable =
           failure instanceof StoreException storeFailure

@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
@@ -40,7 +41,10 @@ final class CredentialSources {
     if (key != null) {
       return () ->
           StaticCredentialsProvider.create(
-              AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey()));
+              key.sessionToken() == null
+                  ? AwsBasicCredentials.create(key.accessKeyId(), key.secretAccessKey())
+                  : AwsSessionCredentials.create(
+                      key.accessKeyId(), key.secretAccessKey(), key.sessionToken()));
     }
     if (isSet(SdkSystemSetting.AWS_ACCESS_KEY_ID)) {
       return System.getProperty(SdkSystemSetting.AWS_ACCESS_KEY_ID.property()) != null

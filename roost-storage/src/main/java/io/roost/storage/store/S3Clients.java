@@ -50,7 +50,10 @@ final class S3Clients {
   static ObjectStore open(
       StoreLocation location, int maxConnections, Duration timeout, boolean isForPolling) {
     List<URI> endpoints = location.endpoints();
-    Region region = resolveRegion(!endpoints.isEmpty());
+    Region region =
+        location.region() == null
+            ? resolveRegion(!endpoints.isEmpty())
+            : Region.of(location.region());
     boolean isLoopback =
         !endpoints.isEmpty()
             && endpoints.stream().map(URI::getHost).allMatch(ProxyRoutePlanner::isLoopback);

@@ -21,20 +21,27 @@ import org.jspecify.annotations.Nullable;
  * @param credentials static credentials, or null for the standard AWS sources
  * @param trustedCertificates a PEM file of authorities to trust besides the JDK's, or null for the
  *     file in {@code AWS_CA_BUNDLE}
+ * @param region that of the bucket, or null for the standard AWS sources
  */
 public record StoreLocation(
     String bucket,
     String prefix,
     List<URI> endpoints,
     @Nullable Credentials credentials,
-    @Nullable Path trustedCertificates) {
+    @Nullable Path trustedCertificates,
+    @Nullable String region) {
   public static final int DEFAULT_MAX_CONNECTIONS = 512;
   public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Pattern STORE_URL =
       Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]{0,254})(/\\P{Cntrl}{0,700}|)");
 
   /** An access key. The test store tells clients apart by {@code accessKeyId}. */
-  public record Credentials(String accessKeyId, String secretAccessKey) {
+  public record Credentials(
+      String accessKeyId, String secretAccessKey, @Nullable String sessionToken) {
+    public Credentials(String accessKeyId, String secretAccessKey) {
+      this(accessKeyId, secretAccessKey, null);
+    }
+
     @Override
     public String toString() {
       return "Credentials[accessKeyId=" + accessKeyId + "]";
@@ -53,7 +60,7 @@ public record StoreLocation(
 
   public StoreLocation(
       String bucket, String prefix, List<URI> endpoints, @Nullable Credentials credentials) {
-    this(bucket, prefix, endpoints, credentials, null);
+    this(bucket, prefix, endpoints, credentials, null, null);
   }
 
   /**
@@ -87,17 +94,25 @@ public record StoreLocation(
 
   /** Returns this location with static credentials. */
   public StoreLocation withCredentials(String accessKeyId, String secretAccessKey) {
-    return new StoreLocation(
-        bucket,
-        prefix,
-        endpoints,
-        new Credentials(accessKeyId, secretAccessKey),
-        trustedCertificates);
+    return withCredentials(new Credentials(accessKeyId, secretAccessKey));
+  }
+
+  public StoreLocation withCredentials(Credentials value) {
+    return new StoreLocation(bucket, prefix, endpoints, value, trustedCertificates, region);
+  }
+
+  /** Returns this location in another region than the process's. */
+  public StoreLocation withRegion(String value) {
+    if (!value.matches("[A-Za-z0-9_-]{1,64}")) {
+      throw createInvalidArgument(
+          "region must be a name such as eu-west-1, but is '" + value + "'");
+    }
+    return new StoreLocation(bucket, prefix, endpoints, credentials, trustedCertificates, value);
   }
 
   /** Returns this location with the PEM file of the authorities that verify HTTPS endpoints. */
   public StoreLocation withTrustedCertificates(Path file) {
-    return new StoreLocation(bucket, prefix, endpoints, credentials, file);
+    return new StoreLocation(bucket, prefix, endpoints, credentials, file, region);
   }
 
   /** Opens a client with up to 512 connections and a request timeout of 5 s. */

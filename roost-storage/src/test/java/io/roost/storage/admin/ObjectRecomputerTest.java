@@ -161,6 +161,21 @@ class ObjectRecomputerTest extends DamageFixture {
   }
 
   @Test
+  void followsARepairsCopyOverTheNumberThatItSkipped() {
+    String firstKey = publisher.publishSegment("vip", IdSet.of(1)).data().getObjectKey();
+    byte[] content = store.get(firstKey).orElseThrow().content();
+    store.put(new ObjectKey("vip", 2, 0, 1).format(), content, WriteCondition.NONE);
+    store.delete(POINTER_KEY);
+    assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(Outcome.REPUBLISHED);
+    new Publisher(store, environment).addIds("vip", IdSet.of(7), LoadOptions.DEFAULT);
+    listKeys(ObjectKey.PREFIX).stream().filter(key -> !key.equals(firstKey)).forEach(store::delete);
+
+    assertThat(repairer.repairPointer("vip", null).outcome()).isEqualTo(Outcome.RECOMPUTED);
+
+    assertContent("vip", 1, 7);
+  }
+
+  @Test
   void anAbandonedUploadDoesNotStopTheRecomputation() {
     publishVersions(1);
     String key = publisher.addIds("vip", IdSet.of(7), LoadOptions.DEFAULT).data().getObjectKey();

@@ -37,8 +37,12 @@ abstract class BackupFixture extends StorageFixture {
 
   /** Returns an empty store with another URL than the fixture's. */
   final ObjectStore createStore() {
-    return new InterceptingObjectStore(
-        new InMemoryObjectStore(() -> Instant.ofEpochMilli(time.currentTimeMillis()))) {
+    return renameStore(
+        new InMemoryObjectStore(() -> Instant.ofEpochMilli(time.currentTimeMillis())));
+  }
+
+  static ObjectStore renameStore(ObjectStore target) {
+    return new InterceptingObjectStore(target) {
       @Override
       public String getUrl() {
         return "memory://other";

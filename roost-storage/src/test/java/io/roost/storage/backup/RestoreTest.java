@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends BackupFixture {
   @BeforeEach
@@ -93,6 +95,21 @@ class RestoreTest extends BackupFixture {
     assertThat(addIds(new Publisher(second, environment), "opted-out", 21))
         .isGreaterThan(firstFloor + 999_999);
     assertVerifies(second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredStoreThatLosesItsFloorStillSkipsTheNumbers(boolean isPublisherRunning) {
+    createBackup();
+    ObjectStore restored = createStore();
+    long floor = restoreBackup(restored, location).versionFloor();
+    var running = new Publisher(restored, environment);
+    running.publishSegment("new", IdSet.of(1));
+
+    restored.delete("guard/version-floor");
+
+    Publisher next = isPublisherRunning ? running : new Publisher(restored, environment);
+    assertThat(addIds(next, "opted-out", 20)).isEqualTo(floor);
   }
 
   @Test

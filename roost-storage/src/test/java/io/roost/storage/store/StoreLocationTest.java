@@ -3,7 +3,14 @@ package io.roost.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpServer;
 import io.roost.protocol.RoostException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +52,33 @@ class StoreLocationTest {
     assertThatThrownBy(() -> StoreLocation.parse(storeUrl, null))
         .isInstanceOf(RoostException.class)
         .hasMessageContaining("directory bucket");
+  }
+
+  @Test
+  void signsForItsOwnRegionAndSession() throws IOException {
+    var headers = new CompletableFuture<Headers>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          headers.complete(exchange.getRequestHeaders());
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    server.start();
+    try (ObjectStore store =
+        StoreLocation.parse("s3://backups", "http://127.0.0.1:" + server.getAddress().getPort())
+            .withRegion("eu-west-1")
+            .withCredentials(new StoreLocation.Credentials("id", "secret", "session"))
+            .open(1, Duration.ofMinutes(1))) {
+      store.delete("key");
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(headers.join().getFirst("Authorization")).contains("/eu-west-1/s3/");
+    assertThat(headers.join().getFirst("X-Amz-Security-Token")).isEqualTo("session");
   }
 
   @Test
