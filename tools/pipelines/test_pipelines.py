@@ -50,6 +50,11 @@ def list_members(client: roost.Client, segment: str) -> list[int]:
     return [id for page in pages for id in page.ids]
 
 
+def format_unsubscribe(id: int, offset: timedelta) -> bytes:
+    event_time = (START_TIME + offset).isoformat()
+    return json.dumps({"user_id": id, "subscribed": False, "time": event_time}).encode()
+
+
 @pytest.fixture
 def broker(cluster: Cluster, tmp_path: Path) -> Iterator[str]:
     address, controller = find_free_address(), find_free_address()
@@ -84,9 +89,9 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
 ) -> None:
     client.publish_ids("opted-out", [], roost.LoadOptions(allow_empty=True))
     client.update_policy("opted-out", event_time=True)
-    kafka_settings = {"bootstrap.servers": broker, "session.timeout.ms": 6000}
+    kafka_settings = {"bootstrap.servers": broker, "session.timeout.ms": 6000, "group.id": "own"}
     producer = Producer({"bootstrap.servers": broker})
-    observer = Consumer(kafka_settings | {"group.id": "roost"})
+    observer = Consumer(kafka_settings)
     generator = random.Random(1)
     winners: dict[int, tuple[int, bool]] = {}
 
@@ -129,10 +134,15 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
     expected = sorted(id for id, (_, is_opted_out) in winners.items() if is_opted_out)
     assert list_members(client, "opted-out") == expected
 
-    producer.produce("consent", '{"user_id": 7, "subscribed": "no"}')
+    invalid = [b'{"user_id": 7, "subscribed": "no"}', format_unsubscribe(8, timedelta(days=365))]
+    for value in (*invalid, format_unsubscribe(9, timedelta())):
+        producer.produce("consent", value, partition=0)
     assert producer.flush(120) == 0
-    assert cluster.processes[third].wait(60) != 0
-    assert count_committed() == 100_000
+    wait_until(lambda: count_committed() == 100_003)
+    assert list_members(client, "opted-out") == sorted([*expected, 9])
+    assert cluster.processes[third].poll() is None
+    observer.assign([TopicPartition("consent.rejected", index, 0) for index in range(PARTITION_COUNT)])
+    assert {message.value() for message in observer.consume(2, timeout=60)} == set(invalid)
     observer.close()
 
 

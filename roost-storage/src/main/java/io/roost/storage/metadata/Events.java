@@ -1,7 +1,10 @@
 package io.roost.storage.metadata;
 
 import io.roost.protocol.Arguments;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -18,6 +21,7 @@ import java.util.stream.LongStream;
  * of two events the greater stamp wins, and a tie in time goes to the addition.
  */
 public final class Events {
+  private static final Duration MAX_TIME_AHEAD = Duration.ofMinutes(1);
   private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59Z");
 
   /** In ascending signed order, with a removal before the addition of its id. */
@@ -66,6 +70,16 @@ public final class Events {
               .formatted(Instant.EPOCH, time));
     }
     return 2 * ChronoUnit.MICROS.between(Instant.EPOCH, time) + (isAddition ? 1 : 0);
+  }
+
+  /** Fails with {@code guard_refused} if the time of {@code stamp} is too far after {@code now}. */
+  public static void checkNotAhead(long stamp, Instant now) {
+    if (getTime(stamp).isAfter(now.plus(MAX_TIME_AHEAD))) {
+      throw new RoostException(
+          ErrorCode.GUARD_REFUSED,
+          "as_of %s is over %d s ahead of the publisher's clock, which shows %s"
+              .formatted(getTime(stamp), MAX_TIME_AHEAD.toSeconds(), now));
+    }
   }
 
   public static Instant getTime(long stamp) {

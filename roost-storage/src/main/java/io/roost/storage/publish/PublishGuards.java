@@ -5,15 +5,12 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SegmentPolicy;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The guards that a load with {@code options} must pass, alone or in an {@link UpdateBatch}. */
 record PublishGuards(Pointer pointer, LoadOptions options) {
-  private static final Duration MAX_TIME_AHEAD = Duration.ofMinutes(1);
-
   /** {@code maxStamp} is that of the load's latest event, or null if it has no event time. */
   void checkEventTime(@Nullable Long maxStamp, Instant now) {
     String problem;
@@ -25,11 +22,10 @@ record PublishGuards(Pointer pointer, LoadOptions options) {
       problem =
           "the load has as_of, but segment %s does not use event time; publish its first version without as_of, and run `roost policy %s --event-time`"
               .formatted(pointer.segment(), pointer.segment());
-    } else if (maxStamp != null && Events.getTime(maxStamp).isAfter(now.plus(MAX_TIME_AHEAD))) {
-      problem =
-          "as_of %s is over %d s ahead of the publisher's clock, which shows %s"
-              .formatted(Events.getTime(maxStamp), MAX_TIME_AHEAD.toSeconds(), now);
     } else {
+      if (maxStamp != null) {
+        Events.checkNotAhead(maxStamp, now);
+      }
       return;
     }
     throw new RoostException(ErrorCode.GUARD_REFUSED, problem);

@@ -2,8 +2,10 @@ package io.roost.writer.service;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Ids;
+import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.Events;
 import io.roost.writer.EventTimes;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +31,7 @@ final class EventsBody {
     Arguments.checkRange("the number of events", events.size(), 1, Ids.MAX_BATCH_SIZE);
     ids = new int[events.size()];
     stamps = new long[events.size()];
+    Instant now = Instant.now();
     for (int index = 0; index < ids.length; index++) {
       JsonNode event = events.get(index);
       String name = "events[" + index + "]";
@@ -41,10 +44,16 @@ final class EventsBody {
             name + ".action must be add or remove, got " + Arguments.quoteValue(action));
       }
       ids[index] = Ids.parseId(name + ".id", event.get("id").toString());
-      stamps[index] =
-          Events.createStamp(
-              EventTimes.parseTime(name + ".as_of", event.get("as_of").asString("")),
-              action.equals("add"));
+      Instant time = EventTimes.parseTime(name + ".as_of", event.get("as_of").asString(""));
+      try {
+        stamps[index] = Events.createStamp(time, action.equals("add"));
+        Events.checkNotAhead(stamps[index], now);
+      } catch (RoostException error) {
+        throw new RoostException(
+            error.getCode(),
+            "%s of id %s: %s"
+                .formatted(name, Integer.toUnsignedString(ids[index]), error.getMessage()));
+      }
     }
   }
 

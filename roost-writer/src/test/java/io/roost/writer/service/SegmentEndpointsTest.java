@@ -368,6 +368,7 @@ class SegmentEndpointsTest {
         "{\"events\": [{\"id\": 2, \"action\": \"add\", \"as_of\": \"2020-01-01T00:00:00Z\"}, %s]}"
             .formatted(event);
     assertThat(sendRequest("POST e/events", body).path("message").asString())
+        .startsWith("events[1]")
         .contains(expectedMessage);
     assertThat(publisher.readVersion("e")).isOne();
   }
