@@ -5,6 +5,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.client.connection.Transports;
 import io.roost.client.rpc.Router;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.IdRange;
@@ -131,7 +132,7 @@ public final class RoostClient implements AutoCloseable {
     for (String cursor = ""; ; ) {
       List<String> names =
           awaitResult(dispatcher.sendControlRequest(Requests.createList(prefix, cursor)));
-      addMemberships(id, names, result);
+      addMemberships(id, names, "", result);
       if (names.size() < Expression.MAX_OPERANDS) {
         return result;
       }
@@ -139,18 +140,29 @@ public final class RoostClient implements AutoCloseable {
     }
   }
 
-  private void addMemberships(long id, List<String> names, Memberships result) {
+  private void addMemberships(long id, List<String> names, String constraint, Memberships result) {
     if (names.isEmpty()) {
       return;
     }
     try {
-      QueryResult<Explanation> page = explain(String.join(" XOR ", names), id);
+      QueryResult<Explanation> page = explain(String.join(" XOR ", names) + constraint, id);
       names.stream()
           .filter(page.getValue().membershipBySegment()::get)
           .forEach(result.segments()::add);
       result.versions().putAll(page.getTaggedVersions());
     } catch (RoostException error) {
-      addMemberships(id, error.removeDeletedSegments(names), result);
+      boolean isUnknown =
+          error.getCode() == ErrorCode.SEGMENT_NOT_FOUND && error.getVersions().isEmpty();
+      if (!isUnknown || !constraint.isEmpty()) {
+        addMemberships(id, error.removeDeletedSegments(names), "", result);
+      } else if (names.size() == 1) {
+        // Another reader has listed the segment before this one has polled it.
+        addMemberships(id, names, Expression.LATEST, result);
+      } else {
+        // The error does not name that segment, and @latest costs a store read for each operand.
+        addMemberships(id, names.subList(0, names.size() / 2), "", result);
+        addMemberships(id, names.subList(names.size() / 2, names.size()), "", result);
+      }
     }
   }
 

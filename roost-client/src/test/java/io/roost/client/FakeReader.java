@@ -19,6 +19,7 @@ import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -79,6 +80,10 @@ final class FakeReader implements AutoCloseable {
   volatile boolean isStoreStalled;
   volatile long version = 1;
   volatile String token = "";
+  volatile List<String> listedSegments = List.of();
+
+  /** An explanation finds these only with {@code @latest}. */
+  volatile List<String> unpolledSegments = List.of();
 
   /** Null makes the reply to HELLO empty, as that of release b4ced8b is. */
   volatile List<String> storeIds = List.of("store");
@@ -161,8 +166,28 @@ final class FakeReader implements AutoCloseable {
         case CANCEL -> cancelledRequestIds.add(frame.getRequestId());
         case MEMBER_LIST -> replies.writeAssignment(output, frame, assignment);
         case CONTAINS -> answerCheck(output, channel);
+        case LIST -> replies.writeNames(output, frame.getRequestId(), listedSegments);
+        case EXPLAIN -> answerExplanation(output);
         default -> replies.writeEmpty(output, frame.getRequestId());
       }
+    }
+
+    private void answerExplanation(ByteBuf output) {
+      String text = frame.getExpressionText();
+      for (String segment : unpolledSegments) {
+        if (text.contains(segment) && !text.contains(segment + Expression.LATEST)) {
+          throw new RoostException(ErrorCode.SEGMENT_NOT_FOUND, segment + " does not exist");
+        }
+      }
+      int count = Expression.parse(text).getSegmentCount();
+      long[] versions = new long[count];
+      Arrays.fill(versions, version);
+      replies.writeExplain(
+          output,
+          frame.getRequestId(),
+          new Reply<>(versions, new byte[count], true),
+          false,
+          Collections.nCopies(count, frame.getId(0) % 2 == 0));
     }
 
     private void answerCheck(ByteBuf output, Channel channel) {

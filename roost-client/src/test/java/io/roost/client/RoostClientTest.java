@@ -67,6 +67,14 @@ class RoostClientTest {
   }
 
   @Test
+  void listsTheMembershipsOfSegmentsThatAReaderHasNotPolled() {
+    reader.listedSegments = List.of("s1", "s2", "s3", "s4", "s5");
+    reader.unpolledSegments = List.of("s2", "s5");
+
+    assertThat(client.listMemberships(2, "").segments()).isEqualTo(reader.listedSegments);
+  }
+
+  @Test
   void answersBatchInRequestOrder() {
     QueryResult<boolean[]> result = client.containsEach("b OR a", 4294967295L, 0, 3);
     assertThat(result.getValue()).containsExactly(false, true, false);
