@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -60,14 +59,23 @@ final class ExportClient implements AutoCloseable {
   record Export(String versions, @Nullable String tags, InputStream body) {}
 
   private final ClientOptions clientOptions;
+  private final Duration probeInterval;
+  private final Duration probeTimeout;
   private final CloseableHttpClient http;
+  private @Nullable ReaderWatchdog watchdog;
 
   /** The store of the first reader that replied, even with a refusal. */
   private @Nullable String storeId;
 
   ExportClient(ClientOptions clientOptions) {
+    this(clientOptions, PROBE_INTERVAL, PROBE_TIMEOUT);
+  }
+
+  ExportClient(ClientOptions clientOptions, Duration probeInterval, Duration probeTimeout) {
     this.clientOptions = clientOptions;
-    this.http = createHttpClient(READ_TIMEOUT);
+    this.probeInterval = probeInterval;
+    this.probeTimeout = probeTimeout;
+    this.http = createHttpClient(CONNECT_TIMEOUT, READ_TIMEOUT);
   }
 
   /** Retries refusals for as long as the Java client does for the other queries. */
@@ -87,10 +95,11 @@ final class ExportClient implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    stopWatchdog();
     http.close();
   }
 
-  private CloseableHttpClient createHttpClient(Duration readTimeout) {
+  private CloseableHttpClient createHttpClient(Duration connectTimeout, Duration readTimeout) {
     return HttpClients.createMinimal(
         PoolingHttpClientConnectionManagerBuilder.create()
             .setTlsSocketStrategy((socket, host, port, attachment, context) ->
@@ -101,7 +110,7 @@ final class ExportClient implements AutoCloseable {
                     .build())
             .setDefaultConnectionConfig(
                 ConnectionConfig.custom()
-                    .setConnectTimeout(Timeout.of(CONNECT_TIMEOUT))
+                    .setConnectTimeout(Timeout.of(connectTimeout))
                     .setSocketTimeout(Timeout.of(readTimeout))
                     .build())
             .build());
@@ -141,12 +150,14 @@ final class ExportClient implements AutoCloseable {
       var request = new HttpGet(target);
       try {
         boolean hasAlternative = lastRefusal != null || !reader.equals(hosts.getLast());
+        ReaderWatchdog current = startWatchdog(reader, request);
         ClassicHttpResponse response =
-            hasAlternative ? sendWithProbes(reader, request) : sendRequest(reader, request);
+            current.awaitResult(() -> sendRequest(reader, request), hasAlternative);
         if (response.getCode() == HttpStatus.SC_OK) {
-          return openExport(reader, response);
+          return openExport(reader, response, current);
         }
-        RoostException refusal = readError(reader, response);
+        RoostException refusal =
+            current.awaitResult(() -> readError(reader, response), hasAlternative);
         if (!isTransientRefusal(refusal) && refusal.getCode() != ErrorCode.UNAUTHENTICATED) {
           throw refusal;
         }
@@ -164,32 +175,24 @@ final class ExportClient implements AutoCloseable {
             lastFailure);
   }
 
-  /** Cancels {@code request} if {@code reader} stops answering health checks before it responds. */
-  private ClassicHttpResponse sendWithProbes(HttpHost reader, HttpGet request) throws IOException {
-    var isSettled = new AtomicBoolean();
-    Thread.ofPlatform()
-        .daemon()
-        .start(() -> {
-          try {
-            for (Thread.sleep(PROBE_INTERVAL); !isSettled.get(); Thread.sleep(PROBE_INTERVAL)) {
-              try (CloseableHttpClient probe = createHttpClient(PROBE_TIMEOUT)) {
-                probe.execute(reader, new HttpGet("/healthz"), _ -> true);
+  /** Replaces the watchdog of the previous request. */
+  private ReaderWatchdog startWatchdog(HttpHost reader, HttpGet request) {
+    stopWatchdog();
+    watchdog =
+        new ReaderWatchdog(
+            probeInterval,
+            () -> {
+              try (CloseableHttpClient probe = createHttpClient(probeTimeout, probeTimeout)) {
+                return probe.execute(reader, new HttpGet("/healthz"), _ -> true);
               }
-            }
-          } catch (IOException | InterruptedException _) {
-            if (!isSettled.getAndSet(true)) {
-              request.cancel();
-            }
-          }
-        });
-    try {
-      ClassicHttpResponse response = sendRequest(reader, request);
-      if (isSettled.getAndSet(true)) {
-        throw new IOException(reader + " did not answer a health check");
-      }
-      return response;
-    } finally {
-      isSettled.set(true);
+            },
+            request::cancel);
+    return watchdog;
+  }
+
+  private void stopWatchdog() {
+    if (watchdog != null) {
+      watchdog.stop();
     }
   }
 
@@ -223,8 +226,8 @@ final class ExportClient implements AutoCloseable {
   }
 
   /** Requires the versions, and a body whose truncation would show. */
-  private static Export openExport(HttpHost reader, ClassicHttpResponse response)
-      throws IOException {
+  private static Export openExport(
+      HttpHost reader, ClassicHttpResponse response, ReaderWatchdog watchdog) throws IOException {
     String versions = findHeader(response, "Roost-Versions");
     HttpEntity body = response.getEntity();
     if (versions == null || body == null) {
@@ -233,7 +236,10 @@ final class ExportClient implements AutoCloseable {
     if (!body.isChunked() && body.getContentLength() < 0) {
       throw new IOException("the response of " + reader + " is not chunked and has no length");
     }
-    return new Export(versions, findHeader(response, "Roost-Version-Tags"), body.getContent());
+    return new Export(
+        versions,
+        findHeader(response, "Roost-Version-Tags"),
+        watchdog.watchBody(body.getContent()));
   }
 
   /** Throws unless the body is a Roost error. */
