@@ -22,7 +22,7 @@ func createSender(library string, address string) sendFunc {
 			return connection.Do(name, arguments...)
 		}
 	}
-	client := goredis.NewClient(&goredis.Options{Addr: address, ReadTimeout: -1})
+	client := goredis.NewClient(&goredis.Options{Addr: address})
 	return func(name string, arguments []interface{}) (interface{}, error) {
 		command := goredis.NewCmd(append([]interface{}{name}, arguments...)...)
 		_ = client.Process(command)

@@ -9,6 +9,7 @@ async function createCommands() {
     const client = new (require('ioredis'))(address).on('error', () => {});
     return {
       getbit: ([id]) => client.getbit('even', id),
+      scard: () => client.scard('even'),
       sismember: ([id]) => client.sismember('even', id),
       smismember: (ids) => client.smismember('even', ids),
     };
@@ -19,6 +20,7 @@ async function createCommands() {
     const client = await GlideClient.createClient({ addresses: [address], requestTimeout: 60_000 });
     return {
       getbit: ([id]) => client.getbit('even', Number(id)),
+      scard: () => client.scard('even'),
       sismember: ([id]) => client.sismember('even', id),
       smismember: (ids) => client.smismember('even', ids),
     };
@@ -27,6 +29,7 @@ async function createCommands() {
   await client.on('error', () => {}).connect();
   return {
     getbit: ([id]) => client.getBit('even', Number(id)),
+    scard: () => client.sCard('even'),
     sismember: ([id]) => client.sIsMember('even', id),
     smismember: (ids) => client.smIsMember('even', ids),
   };
@@ -37,7 +40,7 @@ async function runCommands() {
   for await (const line of readline.createInterface({ input: process.stdin })) {
     const [name, ...ids] = line.split(' ');
     const output = await commands[name](ids).then(
-      (reply) => [reply].flat().map((member) => (member ? 1 : 0)).join(' '),
+      (reply) => (name === 'scard' ? `${reply}` : [reply].flat().map((member) => (member ? 1 : 0)).join(' ')),
       () => 'error',
     );
     console.log(output);

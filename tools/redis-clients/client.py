@@ -13,4 +13,5 @@ for line in sys.stdin:
         print("error", flush=True)
     else:
         members = reply if isinstance(reply, list) else [reply]
-        print(*(int(bool(member)) for member in members), flush=True)
+        values = members if name == "scard" else map(bool, members)
+        print(*map(int, values), flush=True)

@@ -11,13 +11,19 @@ import io.roost.reader.RedisLibraries.Client;
 import io.roost.reader.ReplyFaultProxy.Ending;
 import io.roost.reader.resp.ErrorReplies;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,6 +37,7 @@ class RedisClientFaultTest {
   private static final Query MEMBER = new Query("sismember 2", ":1\r\n", "1");
   private static final Query BATCH =
       new Query("smismember 1 2 3", "*3\r\n:0\r\n:1\r\n:0\r\n", "0 1 0");
+  private static final Query COUNT = new Query("scard", ":1500000\r\n", "1500000");
   private static final Query NEXT_BATCH =
       new Query("smismember 2 1 4", "*3\r\n:1\r\n:0\r\n:1\r\n", "1 0 1");
 
@@ -44,6 +51,9 @@ class RedisClientFaultTest {
           "php client.php phpredis", 1,
           "php client.php phpredis-pipeline", 1,
           "php client.php predis", 1);
+
+  /** Listed as unsafe, because it takes an unterminated line for a whole one. */
+  private static final String GO_REDIS = "./client go-redis";
 
   /** Also listed as unsafe, but only a race shows it. */
   private static final String RARELY_UNSAFE_LIBRARY = "node client.js redis5";
@@ -82,11 +92,15 @@ class RedisClientFaultTest {
     }
   }
 
+  private static Stream<String> listSafeLibraries() {
+    return RedisLibraries.listLibraries().stream()
+        .filter(library -> !UNSAFE_REPLY_LENGTHS.containsKey(library))
+        .filter(library -> !List.of(RARELY_UNSAFE_LIBRARY, GO_REDIS).contains(library));
+  }
+
   static Stream<Arguments> listSafeEndings() {
     return Stream.concat(
-        RedisLibraries.listLibraries().stream()
-            .filter(library -> !UNSAFE_REPLY_LENGTHS.containsKey(library))
-            .filter(library -> !library.equals(RARELY_UNSAFE_LIBRARY))
+        listSafeLibraries()
             .flatMap(library ->
                 Stream.of(
                     Arguments.of(library, Ending.CLOSE), Arguments.of(library, Ending.RESET))),
@@ -98,6 +112,7 @@ class RedisClientFaultTest {
   void aPartialReplyChangesNoAnswer(String library, Ending ending) throws IOException {
     try (var proxy = new ReplyFaultProxy(address);
         Client client = RedisLibraries.connect(library, proxy.getPort())) {
+      assertThat(isSafe(proxy, client, COUNT, 4, ending)).as("a partial count").isTrue();
       for (Query query : List.of(MEMBER, BATCH)) {
         for (int length = 1; length < query.reply().length(); length++) {
           assertThat(isSafe(proxy, client, query, length, ending))
@@ -108,6 +123,27 @@ class RedisClientFaultTest {
     }
   }
 
+  @Test
+  void aStallWithinAReplyChangesNoAnswer() {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Map<String, Future<Boolean>> outcomes =
+          listSafeLibraries()
+              .collect(
+                  Collectors.toMap(
+                      library -> library,
+                      library -> executor.submit(() -> isSafe(library, MEMBER, 2, Ending.STALL))));
+
+      outcomes.forEach((library, outcome) ->
+          assertThat(outcome).as(library).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(true));
+    }
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = RedisLibraries.DIRECTORY_VARIABLE, matches = ".+")
+  void expectedFailureGoRedisReadsAPartialCount() throws IOException {
+    assertThat(isSafe(GO_REDIS, COUNT, 4, Ending.CLOSE)).isFalse();
+  }
+
   static Stream<String> listUnsafeLibraries() {
     return RedisLibraries.listLibraries().stream().filter(UNSAFE_REPLY_LENGTHS::containsKey);
   }
@@ -115,10 +151,14 @@ class RedisClientFaultTest {
   @ParameterizedTest
   @MethodSource("listUnsafeLibraries")
   void theLibrariesListedAsUnsafeKeepAPartialReply(String library) throws IOException {
+    assertThat(isSafe(library, BATCH, UNSAFE_REPLY_LENGTHS.get(library), Ending.CLOSE)).isFalse();
+  }
+
+  private static boolean isSafe(String library, Query query, int replyLength, Ending ending)
+      throws IOException {
     try (var proxy = new ReplyFaultProxy(address);
         Client client = RedisLibraries.connect(library, proxy.getPort())) {
-      assertThat(isSafe(proxy, client, BATCH, UNSAFE_REPLY_LENGTHS.get(library), Ending.CLOSE))
-          .isFalse();
+      return isSafe(proxy, client, query, replyLength, ending);
     }
   }
 

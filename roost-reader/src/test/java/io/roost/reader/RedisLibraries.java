@@ -20,8 +20,8 @@ import redis.clients.jedis.exceptions.JedisException;
 /**
  * Redis client libraries behind one interface. A query is a command and its ids, such as {@code
  * smismember 1 2}, on the segment {@code even}. Its output is {@code error} if the library reports
- * one, and otherwise 1 or 0 for each value, as an {@code if} statement would read it. The programs
- * in {@code tools/redis-clients} read one query from each line.
+ * one, and otherwise 1 or 0 for each value, as an {@code if} statement would read it, or the count
+ * of {@code scard}. The programs in {@code tools/redis-clients} read one query from each line.
  */
 final class RedisLibraries {
   static final String ERROR = "error";
@@ -83,12 +83,14 @@ final class RedisLibraries {
         query -> {
           String[] ids = parseIds(query);
           return formatOutput(() ->
-              query.startsWith("smismember")
-                  ? client.smismember("even", ids)
-                  : List.of(
-                      query.startsWith("getbit")
-                          ? client.getbit("even", Long.parseLong(ids[0]))
-                          : client.sismember("even", ids[0])));
+              query.equals("scard")
+                  ? List.of(client.scard("even"))
+                  : query.startsWith("smismember")
+                      ? client.smismember("even", ids)
+                      : List.of(
+                          query.startsWith("getbit")
+                              ? client.getbit("even", Long.parseLong(ids[0]))
+                              : client.sismember("even", ids[0])));
         },
         client::close);
   }
@@ -101,12 +103,14 @@ final class RedisLibraries {
         query -> {
           String[] ids = parseIds(query);
           return formatOutput(() ->
-              query.startsWith("smismember")
-                  ? commands.smismember("even", ids)
-                  : List.of(
-                      query.startsWith("getbit")
-                          ? commands.getbit("even", Long.parseLong(ids[0])) != 0
-                          : commands.sismember("even", ids[0])));
+              query.equals("scard")
+                  ? List.of(commands.scard("even"))
+                  : query.startsWith("smismember")
+                      ? commands.smismember("even", ids)
+                      : List.of(
+                          query.startsWith("getbit")
+                              ? commands.getbit("even", Long.parseLong(ids[0])) != 0
+                              : commands.sismember("even", ids[0])));
         },
         client::close);
   }
@@ -115,10 +119,10 @@ final class RedisLibraries {
     return query.substring(query.indexOf(' ') + 1).split(" ", -1);
   }
 
-  private static String formatOutput(Supplier<List<Boolean>> command) {
+  private static String formatOutput(Supplier<List<?>> command) {
     try {
       return command.get().stream()
-          .map(member -> member ? "1" : "0")
+          .map(value -> value instanceof Boolean member ? (member ? "1" : "0") : value.toString())
           .collect(Collectors.joining(" "));
     } catch (JedisException | RedisException _) {
       return ERROR;

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Forwards TCP connections to a reader, and can replace one reply. */
@@ -16,8 +17,13 @@ final class ReplyFaultProxy implements AutoCloseable {
   enum Ending {
     NONE,
     CLOSE,
-    RESET
+    RESET,
+    /** The rest of the real reply follows after {@link #STALL_DURATION}. */
+    STALL
   }
+
+  /** Exceeds the default read timeouts of Jedis and go-redis. */
+  private static final Duration STALL_DURATION = Duration.ofSeconds(4);
 
   private record Fault(String reply, Ending ending) {}
 
@@ -75,12 +81,16 @@ final class ReplyFaultProxy implements AutoCloseable {
           continue;
         }
         client.getOutputStream().write(fault.reply().getBytes(UTF_8));
-        if (fault.ending() != Ending.NONE) {
+        if (fault.ending() == Ending.STALL) {
+          Thread.sleep(STALL_DURATION);
+          int sentLength = fault.reply().length();
+          client.getOutputStream().write(buffer, sentLength, length - sentLength);
+        } else if (fault.ending() != Ending.NONE) {
           client.setSoLinger(fault.ending() == Ending.RESET, 0);
           return;
         }
       }
-    } catch (IOException _) {
+    } catch (IOException | InterruptedException _) {
       // The other direction has closed the sockets.
     }
   }

@@ -67,6 +67,7 @@ public final class Connection extends ChannelInboundHandlerAdapter
   private boolean isProcessingScheduled;
   private boolean isClosing;
   private boolean hasWritten;
+  private boolean isResetOnClose;
   private boolean isReceivingLargeRequest;
   private boolean isPaused;
 
@@ -492,6 +493,10 @@ public final class Connection extends ChannelInboundHandlerAdapter
     boolean madeProgress = hasWritten;
     if (hasWritten) {
       hasWritten = false;
+      if (session != null && session.hasClientsThatKeepPartialReplies()) {
+        // Any write may be partial, and the process may be killed before it learns that.
+        setResetOnClose(true);
+      }
       channel.flush();
       if (hasUnsentReplies()) {
         var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> handleRepliesSent());
@@ -543,11 +548,10 @@ public final class Connection extends ChannelInboundHandlerAdapter
   }
 
   private void updateStallTimer() {
+    setResetOnClose(hasUnsentReplies());
     if (stallTimer == null && hasUnsentReplies()) {
-      setResetOnClose(true);
       stallTimer = new WriteStallTimer(channel, this::checkWriteStall);
     } else if (stallTimer != null && !hasUnsentReplies()) {
-      setResetOnClose(false);
       stallTimer.cancelTicks();
       stallTimer = null;
     }
@@ -558,7 +562,8 @@ public final class Connection extends ChannelInboundHandlerAdapter
    * process. After an orderly close, Lettuce resends the command and joins the two replies.
    */
   private void setResetOnClose(boolean isEnabled) {
-    if (channel.isActive()) {
+    if (isResetOnClose != isEnabled && channel.isActive()) {
+      isResetOnClose = isEnabled;
       channel.config().setSoLinger(isEnabled ? 0 : -1);
     }
   }

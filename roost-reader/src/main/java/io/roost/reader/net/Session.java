@@ -40,6 +40,11 @@ public interface Session {
     throw refusal;
   }
 
+  /** Returns whether clients of this protocol may use a partial reply after an orderly close. */
+  default boolean hasClientsThatKeepPartialReplies() {
+    return false;
+  }
+
   /** Returns whether clients of this protocol may read nothing until they have sent everything. */
   default boolean needsReplyBacklog() {
     return false;

@@ -137,6 +137,11 @@ final class RespSession implements Session {
   }
 
   @Override
+  public boolean hasClientsThatKeepPartialReplies() {
+    return true;
+  }
+
+  @Override
   public boolean canSendDelayedReplies() {
     return frontEnd.services.resolver().isReady();
   }
