@@ -8,7 +8,7 @@ gave wrong answers after a connection ended within a reply. Only three libraries
 
 | Library | Codes read as "not a member" | Wrong or hanging of 18, FIN | With a reset |
 | --- | ---: | ---: | ---: |
-| Jedis 8.0.2, redis-py (RESP2 and 3), node-redis 5.12 and 6.4, ioredis 6.2, GLIDE 2.6, redigo 1.8, go-redis 5 | 0 | 0 | 0 |
+| Jedis 8.0.2, redis-py (RESP2 and 3), node-redis 5.12 and 6.4, ioredis 6.2, GLIDE 2.6, redigo 1.8, go-redis 5 ([unsafe for other replies](../bugs/go-redis-partial-line.md)) | 0 | 0 | 0 |
 | Lettuce 7.9.0 | 0 | 8 | **0** |
 | Lettuce with `REJECT_COMMANDS` | 0 | 0 | 0 |
 | node-redis 4.7.1 | 0 | 13 | 13 |
@@ -26,7 +26,7 @@ unsent replies. The kernel then resets the connection at any close, also after S
 
 | Option | Outcome |
 | --- | --- |
-| Reset only while replies are unsent | Chosen. Two system calls for each stall, and none on the path of a check. A kill between the partial write and the next system call still gives a FIN. |
+| Reset only while replies are unsent | Chosen. Two system calls for each stall, and none on the path of a check. A kill between the partial write and the next system call gave a FIN, until [each RESP write was covered](../bugs/go-redis-partial-line.md). |
 | Always reset | Not built. A rolling restart would fail the commands that Lettuce now repeats safely. |
 | Answer node-redis 4's `CLIENT SETINFO` with an integer, which clears its stale number | Not built. By reading its decoder, that cannot clear a stale array, whose missing length the new connection cannot know. |
 | Refuse unsafe libraries by `CLIENT SETINFO` | Not built. It refuses ordinary use, and these PHP versions do not send it. |

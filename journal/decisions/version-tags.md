@@ -86,5 +86,5 @@ made the first one's publish. They hold the same bytes, a restarted reader has t
 
 **A client that names no store.** Its request to a reader of another store equals that of the store's own client, and so needs the same answer. A store id or one tagged operand tells them apart.
 
-Two limits are choices. A tag proves that N is in the history, and not that a later rollback or replacement kept its ids. A Python client that publishes a segment more than
-eight times between two queries of it keeps only the last eight versions, so it can miss a restore in between.
+One limit is a choice. A tag proves that N is in the history, and not that a later rollback or replacement kept its ids. The Python client's limit of eight versions
+was [removed later](last-seen-proofs.md).

@@ -15,7 +15,8 @@ from typing import Any
 
 import pytest
 import roost
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import OFFSET_END, Consumer, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient
 from conftest import REPOSITORY, Cluster
 from pyspark.errors import PythonException
 from pyspark.sql import DataFrameWriter, SparkSession
@@ -141,8 +142,20 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
     wait_until(lambda: count_committed() == 100_003)
     assert list_members(client, "opted-out") == sorted([*expected, 9])
     assert cluster.processes[third].poll() is None
-    observer.assign([TopicPartition("consent.rejected", index, 0) for index in range(PARTITION_COUNT)])
+    observer.assign(
+        [TopicPartition("consent.rejected", index, 0) for index in range(PARTITION_COUNT)]
+    )
     assert {message.value() for message in observer.consume(2, timeout=60)} == set(invalid)
+
+    # The topic deletes an event that the stopped consumer has not read.
+    cluster.kill_service(third)
+    producer.produce("consent", format_unsubscribe(10, timedelta()), partition=0)
+    assert producer.flush(120) == 0
+    admin = AdminClient({"bootstrap.servers": broker})
+    for deletion in admin.delete_records([TopicPartition("consent", 0, OFFSET_END)]).values():
+        deletion.result(60)
+    assert cluster.processes[start_consumer("4", cluster.settings["writers"])].wait(120) != 0
+    assert count_committed() == 100_003
     observer.close()
 
 

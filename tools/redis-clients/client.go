@@ -15,7 +15,9 @@ type sendFunc func(name string, arguments []interface{}) (interface{}, error)
 
 func createSender(library string, address string) sendFunc {
 	if library == "redigo" {
-		pool := &redigo.Pool{MaxIdle: 1, Dial: func() (redigo.Conn, error) { return redigo.Dial("tcp", address) }}
+		pool := &redigo.Pool{MaxIdle: 1, Dial: func() (redigo.Conn, error) {
+			return redigo.Dial("tcp", address, redigo.DialUsername("test-user"), redigo.DialPassword("any"))
+		}}
 		return func(name string, arguments []interface{}) (interface{}, error) {
 			connection := pool.Get()
 			defer connection.Close()

@@ -3,10 +3,11 @@ const readline = require('node:readline');
 
 const [library, portText] = process.argv.slice(2);
 const address = { host: '127.0.0.1', port: Number(portText) };
+const credentials = { username: 'test-user', password: 'any' };
 
 async function createCommands() {
   if (library === 'ioredis') {
-    const client = new (require('ioredis'))(address).on('error', () => {});
+    const client = new (require('ioredis'))({ ...address, ...credentials }).on('error', () => {});
     return {
       getbit: ([id]) => client.getbit('even', id),
       scard: () => client.scard('even'),
@@ -17,7 +18,7 @@ async function createCommands() {
   if (library === 'glide') {
     const { GlideClient, Logger } = require('@valkey/valkey-glide');
     Logger.init('off');
-    const client = await GlideClient.createClient({ addresses: [address], requestTimeout: 60_000 });
+    const client = await GlideClient.createClient({ addresses: [address], credentials, requestTimeout: 60_000 });
     return {
       getbit: ([id]) => client.getbit('even', Number(id)),
       scard: () => client.scard('even'),
@@ -25,7 +26,7 @@ async function createCommands() {
       smismember: (ids) => client.smismember('even', ids),
     };
   }
-  const client = require(library).createClient({ socket: address });
+  const client = require(library).createClient({ socket: address, ...credentials });
   await client.on('error', () => {}).connect();
   return {
     getbit: ([id]) => client.getBit('even', Number(id)),

@@ -4,7 +4,8 @@ import sys
 
 import redis
 
-client = redis.Redis("127.0.0.1", int(sys.argv[2]), protocol=int(sys.argv[1]))
+protocol, port = map(int, sys.argv[1:])
+client = redis.Redis("127.0.0.1", port, protocol=protocol, username="test-user", password="any")
 for line in sys.stdin:
     name, *ids = line.split()
     try:

@@ -462,3 +462,15 @@ def test_a_closed_client_refuses_checks(client: Any) -> None:
 
     with pytest.raises(RuntimeError, match="closed"):
         client.contains("a", 1)
+
+
+@pytest.mark.parametrize("native", [True, False])
+def test_an_async_client_follows_its_caller_to_another_event_loop(
+    fleet: list[FakeReader], native: bool
+) -> None:
+    client = roost.AsyncClient(fleet[0].url, native=native)
+
+    assert [asyncio.run(client.contains("a", id)).value for id in range(6)] == [False, True] * 3
+    asyncio.run(client.aclose())
+    with pytest.raises(RuntimeError, match="the client is closed"):
+        asyncio.run(client.contains("a", 1))

@@ -16,6 +16,7 @@ from unittest.mock import Mock
 import httpx
 import pytest
 from conftest import REPOSITORY, Cluster
+from mock_servers import MockServers
 
 import roost
 
@@ -309,7 +310,9 @@ def test_a_list_without_event_time_ends_the_kafka_consumer(
 
 
 @plain_only
-def test_the_kafka_consumer_joins_its_callers_group(kafka_recipe: dict[str, Any]) -> None:
+def test_the_kafka_consumer_joins_its_callers_group_and_skips_no_offset(
+    kafka_recipe: dict[str, Any],
+) -> None:
     consumer_type = kafka_recipe["Consumer"]
     consumer_type.return_value.consume.side_effect = InterruptedError
 
@@ -317,7 +320,11 @@ def test_the_kafka_consumer_joins_its_callers_group(kafka_recipe: dict[str, Any]
         kafka_recipe["consume_consent"](None, {"group.id": "staging", "enable.auto.commit": True})
 
     (settings,) = consumer_type.call_args.args
-    assert (settings["group.id"], settings["enable.auto.commit"]) == ("staging", False)
+    assert settings == {
+        "group.id": "staging",
+        "enable.auto.commit": False,
+        "auto.offset.reset": "error",
+    }
 
 
 def test_a_repair_resumes_after_the_good_version_has_expired(
@@ -366,6 +373,21 @@ def test_a_send_survives_a_readers_death_and_its_own(
     RECIPES["send_campaign"](client, "spring", "vip", send_batch, progress)
 
     assert sent == sorted(set(audience) - set(audience[::3]) - set(audience[2000:2500]))
+
+
+@plain_only
+def test_the_spark_filter_pins_the_latest_version(
+    servers: MockServers, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(sys.modules, "pyarrow", Mock())
+    recipe: dict[str, Any] = {"roost": roost, "DataFrame": Mock}
+    exec(read_blocks("python", "pipelines.md")[-1], recipe)
+    versions = {"versions": {"vip": 2}, "version_tags": {"vip": "0" * 15 + "2"}}
+    servers.outcomes.append(httpx.Response(200, json={"count": 1, **versions}))
+
+    recipe["filter_by_segment"](Mock(), "user_id", "vip", {"readers": servers.urls})
+
+    assert servers.requests[0].parameters["q"] == "vip@latest"
 
 
 def test_restores_a_backup(

@@ -98,6 +98,7 @@ def _bind_pager(
 class _Connections:
     pools: dict[Service, AsyncPool]
     driver: AsyncDriver | None = None
+    is_closed: bool = False
 
 
 def _close_driver_soon(reference: "weakref.ref[AsyncDriver]") -> None:
@@ -106,7 +107,7 @@ def _close_driver_soon(reference: "weakref.ref[AsyncDriver]") -> None:
 
 
 class AsyncClient(BaseClient[_Connections]):
-    """A client for one asyncio event loop, with the methods of `Client`."""
+    """A client for one asyncio event loop at a time, with the methods of `Client`."""
 
     explain = _bind_call(_queries.explain)
     count = _bind_call(_queries.count)
@@ -159,6 +160,7 @@ class AsyncClient(BaseClient[_Connections]):
     async def aclose(self) -> None:
         """Close the connections."""
         self._get_driver().close()
+        self._connections.get_value().is_closed = True
         for pool in self._connections.get_value().pools.values():
             await pool.aclose()
 
@@ -181,7 +183,11 @@ class AsyncClient(BaseClient[_Connections]):
         if connections.driver is None or connections.driver.loop is not loop:
             if connections.driver:
                 connections.driver.close()
+                if not connections.is_closed:  # Their connections belong to the previous loop.
+                    connections.pools = self._create_connections(self._native_settings).pools
             connections.driver = AsyncDriver(self._native_settings, loop)
+            if connections.is_closed:
+                connections.driver.close()
             # The loop refers to the driver through its sockets, so no collection would close them.
             weakref.finalize(self, _close_driver_soon, weakref.ref(connections.driver))
         return connections.driver
@@ -209,6 +215,7 @@ class AsyncClient(BaseClient[_Connections]):
         return await self._run_operation(call.service, self._begin_exchange(call).run_attempts())
 
     async def _run_operation(self, service: Service, operation: Operation[T]) -> T:
+        self._get_driver()  # It binds the pools to the running loop.
         pool = self._connections.get_value().pools[service]
         async with pool.semaphore:
             return await _run_steps(pool, operation)

@@ -92,7 +92,7 @@ class RedisClientFaultTest {
     }
   }
 
-  private static Stream<String> listSafeLibraries() {
+  static Stream<String> listSafeLibraries() {
     return RedisLibraries.listLibraries().stream()
         .filter(library -> !UNSAFE_REPLY_LENGTHS.containsKey(library))
         .filter(library -> !List.of(RARELY_UNSAFE_LIBRARY, GO_REDIS).contains(library));
@@ -120,6 +120,17 @@ class RedisClientFaultTest {
               .isTrue();
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSafeLibraries")
+  void aLibraryWithAPasswordSendsTheUserNameThatNamesItsStore(String library) throws IOException {
+    try (var proxy = new ReplyFaultProxy(address);
+        Client client = RedisLibraries.connect(library, proxy.getPort())) {
+      assertThat(sendUntilAnswered(client, MEMBER)).isEqualTo(MEMBER.expectedOutput());
+
+      assertThat(proxy.getRequests()).containsSubsequence("test-user", "even");
     }
   }
 

@@ -78,7 +78,7 @@ final class RedisLibraries {
   }
 
   private static Client connectJedis(int port) {
-    var client = redis.clients.jedis.RedisClient.create("127.0.0.1", port);
+    var client = redis.clients.jedis.RedisClient.create("127.0.0.1", port, "test-user", "any");
     return new Client(
         query -> {
           String[] ids = parseIds(query);
@@ -96,7 +96,7 @@ final class RedisLibraries {
   }
 
   private static Client connectLettuce(int port, DisconnectedBehavior behavior) {
-    var client = RedisClient.create("redis://127.0.0.1:" + port);
+    var client = RedisClient.create("redis://test-user:any@127.0.0.1:" + port);
     client.setOptions(ClientOptions.builder().disconnectedBehavior(behavior).build());
     var commands = client.connect().sync();
     return new Client(

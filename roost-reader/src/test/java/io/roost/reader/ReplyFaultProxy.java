@@ -3,6 +3,7 @@ package io.roost.reader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roost.protocol.HostPort;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -29,6 +30,7 @@ final class ReplyFaultProxy implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
   private final AtomicReference<Fault> nextFault = new AtomicReference<>();
+  private final ByteArrayOutputStream requests = new ByteArrayOutputStream();
 
   ReplyFaultProxy(HostPort reader) throws IOException {
     Thread.ofVirtual().start(() -> acceptConnections(reader));
@@ -40,6 +42,10 @@ final class ReplyFaultProxy implements AutoCloseable {
 
   void replaceNextReply(String reply, Ending ending) {
     nextFault.set(new Fault(reply, ending));
+  }
+
+  String getRequests() {
+    return requests.toString(UTF_8);
   }
 
   boolean hasPendingFault() {
@@ -61,9 +67,13 @@ final class ReplyFaultProxy implements AutoCloseable {
     }
   }
 
-  private static void forwardRequests(Socket client, Socket server) {
+  private void forwardRequests(Socket client, Socket server) {
     try (server) {
-      client.getInputStream().transferTo(server.getOutputStream());
+      byte[] buffer = new byte[4096];
+      for (int length; (length = client.getInputStream().read(buffer)) > 0; ) {
+        requests.write(buffer, 0, length);
+        server.getOutputStream().write(buffer, 0, length);
+      }
     } catch (IOException _) {
       // The other direction has closed the sockets.
     }

@@ -26,9 +26,11 @@ final class ReplyQueue {
   private static final int PENDING_REPLY_BYTES = 256;
 
   /** A reply's bytes, or the work that will produce them. */
-  private static final class Reply {
+  static final class Reply {
     byte @Nullable [] bytes;
-    final @Nullable Future<?> work;
+
+    /** Null once complete: its result or its exception can take ten times the reply's bytes. */
+    @Nullable Future<?> work;
 
     /** Whether the bytes state a fact about segments. */
     boolean isAnswer;
@@ -37,6 +39,12 @@ final class ReplyQueue {
       this.bytes = bytes;
       this.isAnswer = isAnswer;
       this.work = work;
+    }
+
+    void complete(byte[] bytes, boolean isAnswer) {
+      this.bytes = bytes;
+      this.isAnswer = isAnswer;
+      this.work = null;
     }
   }
 
@@ -136,8 +144,7 @@ final class ReplyQueue {
   }
 
   private void completeReply(Reply reply, byte[] bytes, boolean isAnswer) {
-    reply.bytes = bytes;
-    reply.isAnswer = isAnswer;
+    reply.complete(bytes, isAnswer);
     queuedBytes += bytes.length - PENDING_REPLY_BYTES;
     RoostException outage = findOutage();
     for (byte[] next; queue != null && (next = queue.getFirst().bytes) != null; ) {
