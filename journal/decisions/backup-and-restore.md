@@ -50,6 +50,8 @@ Buckets that f3adcc0, b4ced8b, b050df6 and 0cd6bf2 wrote restored and verified, 
 
 ## Limits
 
+[A later decision](durable-key-kinds.md) removed the shortcut by ETag, and verifies every reused blob.
+
 Replaced versions' objects are not copied, so a rollback to one cannot be replayed. A later run checks earlier blobs only by their listed length.
 A restore writes one key for each combined load id, so its time grows with a list's whole history.
 

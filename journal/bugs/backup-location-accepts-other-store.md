@@ -1,0 +1,17 @@
+# A location accepted another store with the same URL
+
+Found by an independent model tester.
+
+**Symptom.** Staging and production were both `s3://roost`, on two servers. Seven backups of staging exited with 0 and rotated production's away.
+
+**Cause.** The head held only the URL.
+
+**Fix.** A manifest names the store's endpoint and the nonce and time of `guard/origin`. A store with that origin is accepted through any endpoint. With another origin it needs the same address and a record in common with the backup, as after a restore in place. For a manifest of 0.6.0 the record suffices. The check precedes the first write.
+
+**Rejected.** The store id: only servers create it. The origin alone: its loss would end all backups. The history alone: staging is often a restored copy of production.
+
+**Remainder.** A restored copy behind the same endpoint string, such as `localhost` on two machines, looks like a restore in place.
+
+**Cost.** A store that moves to another server needs a new location.
+
+**Test.** `BackupSafetyTest.refusesAnotherStoreWithTheSameUrl` and `acceptsItsStoreAtAnotherEndpointWithANewOriginAndAfterARestoreInPlace`.
