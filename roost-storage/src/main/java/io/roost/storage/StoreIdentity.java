@@ -66,6 +66,10 @@ public final class StoreIdentity implements AutoCloseable {
   private volatile RestoreGuard.@Nullable Marker lastOrigin;
   private volatile RestoreGuard.@Nullable Marker originOfIds;
   private volatile Map.@Nullable Entry<RestoreGuard.Marker, List<String>> lastRecordedNonces;
+
+  /** The nonces that an empty store has replaced. A restore of their store may follow. */
+  private volatile List<String> noncesOfEmptiedStore = List.of();
+
   private volatile boolean wasRejected;
   private volatile boolean isRestoreRunning;
   private volatile boolean isClosed;
@@ -250,6 +254,7 @@ public final class StoreIdentity implements AutoCloseable {
         && Collections.disjoint(known, stored)) {
       LOGGER.warn(
           "The endpoint now leads to another store; clients of the previous one are refused");
+      noncesOfEmptiedStore = origin == null ? known : List.of();
       known = List.of();
     }
     List<String> merged = mergeNonces(known, stored);
@@ -332,7 +337,9 @@ public final class StoreIdentity implements AutoCloseable {
       LOGGER.warn("The store was replaced with a copy; clients of the original are refused");
       retiredNonces.clear(); // The endpoint may have returned to the store of those nonces.
       retiredNonces.addAll(getRandomNonces());
+      retiredNonces.addAll(noncesOfEmptiedStore);
     }
+    noncesOfEmptiedStore = List.of();
     lastOrigin = origin;
     shareRetiredNonces(getOriginKey(RETIRED_PREFIX, origin));
     return origin;

@@ -2,6 +2,7 @@ package io.roost.writer.service;
 
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.util.Set;
 import java.util.UUID;
@@ -46,7 +47,9 @@ final class StoreProofs {
       return true;
     }
     try {
-      if (!nonce.matches("[0-9a-f-]{36}") || store.get(PREFIX + nonce).isEmpty()) {
+      // MinIO answers the GET of a missing key from its replica, but not a listing.
+      if (!nonce.matches("[0-9a-f-]{36}")
+          || store.findObject(PREFIX + nonce, StoreRetrier.NONE).isEmpty()) {
         return false;
       }
     } catch (StoreException failure) {

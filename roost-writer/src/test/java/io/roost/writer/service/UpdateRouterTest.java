@@ -193,6 +193,16 @@ class UpdateRouterTest {
     var identity = new StoreIdentity(replica);
     identity.refreshIds();
     String key = UpdateRouter.getLeaderKey(identity.getIds().getFirst(), "a");
+    // As MinIO does, the original answers the GET of a missing key from its replica.
+    leader.beforeRequest =
+        request -> {
+          String readKey = request.replaceFirst("^GET ", "");
+          if (request.startsWith("GET " + LEADER_PREFIX) && store.get(readKey).isEmpty()) {
+            replica
+                .get(readKey)
+                .ifPresent(copy -> store.put(readKey, copy.content(), WriteCondition.NONE));
+          }
+        };
     writer.beforeRequest =
         request -> {
           if (request.equals("GET " + key)) {
