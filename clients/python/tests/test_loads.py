@@ -6,6 +6,8 @@ import threading
 import time
 import tracemalloc
 from collections.abc import Callable, Iterator
+from dataclasses import replace
+from datetime import datetime, timezone
 from pathlib import Path
 
 import httpx
@@ -358,3 +360,36 @@ def test_a_missing_segment_settles_no_attempt_with_other_options(servers: MockSe
     for source in ("first", "second"):
         with pytest.raises(roost.OutcomeUnknownError):
             client.add_ids("a", [7], roost.LoadOptions(load_id="event", source=source))
+
+
+NAMED = roost.LoadOptions(load_id="x")
+
+
+@pytest.mark.parametrize(
+    ("run_load", "expected_mode"),
+    [
+        (lambda client: client.remove_ids("a", [1], NAMED), "remove"),
+        (lambda client: client.delete_segment("a", NAMED), "remove"),
+        (lambda client: client.roll_back_segment("a", 1, NAMED), "remove"),
+        (
+            lambda client: client.publish_ids("a", [1], replace(NAMED, allow_removals=True)),
+            "remove",
+        ),
+        (lambda client: client.publish_ids("a", [1], NAMED), None),
+        (
+            lambda client: client.remove_ids(
+                "a", [1], replace(NAMED, as_of=datetime.now(timezone.utc))
+            ),
+            None,
+        ),
+    ],
+)
+def test_writer_learns_whether_a_default_start_could_undo_an_addition(
+    servers: MockServers,
+    run_load: Callable[[roost.Client], roost.SegmentVersion],
+    expected_mode: str | None,
+) -> None:
+    run_load(servers.create_client(PUBLISHED))
+
+    parameters = servers.version_requests[-1].parameters
+    assert (parameters["load_id"], parameters.get("mode")) == ("x", expected_mode)

@@ -178,7 +178,10 @@ class Loader:
             # The store keeps the first start of a load id, so only a proven one may be offered.
             version = found.version
             call.parameters.update(
-                load_id=load.options.load_id, min_version=version, max_version=version
+                load_id=load.options.load_id,
+                min_version=version,
+                max_version=version,
+                mode="remove" if _may_remove_additions(load) else None,
             )
             found = yield from self._begin_exchange(call).run_attempts()
         return found.version
@@ -202,6 +205,22 @@ def create_cancel_call(segment: str, load_id: str) -> Call[SegmentVersion | None
 
 def _is_addition(load: Load) -> bool:
     return load.parameters.get("mode") == "add"
+
+
+def _may_remove_additions(load: Load) -> bool:
+    """Return whether only the start version keeps `load` from removing a later addition."""
+    options = load.options
+    return (
+        options.base is None
+        and options.as_of is None
+        and (
+            bool(options.allow_removals)
+            or load.parameters.get("mode") == "remove"
+            or load.method == "DELETE"
+            or (load.path.endswith("/rollback")
+            and load.method == "POST")
+        )
+    )
 
 
 def _ends_addition(

@@ -251,7 +251,7 @@ public final class Main {
       failure.printStackTrace(command.getErr());
     }
     return switch (error.getCode()) {
-      case INVALID_ARGUMENT -> 2;
+      case INVALID_ARGUMENT, PRECONDITION_REQUIRED -> 2;
       case CONFLICT -> 3;
       case GUARD_REFUSED -> 4;
       case OUTCOME_UNKNOWN -> 5;

@@ -35,7 +35,10 @@ public abstract class DamageFixture extends StorageFixture {
       publisher.publishSegment(
           "vip",
           IdSet.of(version),
-          LoadOptions.DEFAULT.withLoadId("load-" + version).withAllowRemovals(true));
+          LoadOptions.DEFAULT
+              .withLoadId("load-" + version)
+              .withStartVersion(publisher.readVersion("vip"))
+              .withAllowRemovals(true));
       pointerCopies.put(version, store.get(POINTER_KEY).orElseThrow().content());
     }
   }

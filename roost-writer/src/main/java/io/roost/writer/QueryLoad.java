@@ -158,8 +158,8 @@ public final class QueryLoad {
     LoadOptions started = publisher.startLoad(segment, options);
     Pointer target = publisher.readPointer(segment);
     Optional<VersionRecord> published =
-        Optional.ofNullable(options.loadId())
-            .flatMap(loadId -> metadata.findLoad(target, loadId))
+        Optional.ofNullable(options.getLoadName())
+            .flatMap(name -> publisher.findLoad(target, name))
             .filter(record ->
                 query.equals(record.notes().get(SegmentLoader.QUERY_NOTE))
                     && record.notes().containsKey(SegmentLoader.SOURCE_VERSIONS_NOTE)

@@ -9,6 +9,7 @@ import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
+import io.roost.storage.publish.LoadName;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
@@ -79,34 +80,38 @@ public final class SegmentLoader {
     if (request.asOf() != null && isReplacement(request.change())) {
       return publishTimedReplacement(request, request.asOf());
     }
-    if (!(request.change() instanceof SegmentChange.Update change)
-        || request.options().baseVersion() != null) {
+    if (!(request.change() instanceof SegmentChange.Update change)) {
       return publishOnBase(request);
+    }
+    LoadOptions options = request.options();
+    if (options.baseVersion() != null) {
+      return options.hasStartRecord() ? publishUpdateOnBase(request) : publishOnBase(request);
     }
     return change.removed() == null || request.asOf() != null
         ? publishQueued(request)
-        : publishRemoval(request);
+        : publishUpdateOnBase(
+            request.withOptions(publisher.startRemoval(request.segment(), options)));
   }
 
   /**
-   * Conflicts with any version after the start. An attempt in {@link #publishQueued} may pass that
-   * version, so the conflict is final only after a cancellation.
+   * Conflicts with any version after the start or base. An attempt in {@link #publishQueued} may
+   * pass that version, so the conflict is final only after a cancellation.
    */
-  private VersionRecord publishRemoval(LoadRequest request) {
+  private VersionRecord publishUpdateOnBase(LoadRequest request) {
     try {
       return publishOnBase(request);
     } catch (RoostException failure) {
-      String loadId = request.options().loadId();
-      if (failure.getCode() != ErrorCode.CONFLICT || loadId == null) {
+      LoadName name = request.options().getLoadName();
+      if (failure.getCode() != ErrorCode.CONFLICT || name == null) {
         throw failure;
       }
       long version =
-          publisher.cancelLoad(request.segment(), loadId).orElseThrow(() -> failure).version();
+          publisher.cancelLoad(request.segment(), name).orElseThrow(() -> failure).version();
       // The input may be consumed, so it cannot be compared with that version's.
       throw new RoostException(
           ErrorCode.OUTCOME_UNKNOWN,
           "another attempt of load id %s has published %s@%d; repeat the load to confirm that it had this input"
-              .formatted(loadId, request.segment(), version),
+              .formatted(name.loadId(), request.segment(), version),
           failure);
     }
   }
@@ -320,7 +325,7 @@ public final class SegmentLoader {
 
   private VersionRecord publishAfterUpdates(
       String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
-    LoadOptions started = publisher.startLoad(segment, options);
+    LoadOptions started = publisher.startRemoval(segment, options);
     return queues.runLoad(segment, () -> publisher.publishAfterUpdates(segment, started, publish));
   }
 

@@ -19,9 +19,7 @@ final class DeleteCommand extends AdminCommand {
   @Override
   protected int executeCommand(ObjectStore store) {
     try (Publisher publisher = new Publisher(store)) {
-      printVersion(
-          publisher.deleteSegment(
-              segment, publisher.startLoad(segment, loadFlags.createLoadOptions("delete"))));
+      printVersion(publisher.deleteSegment(segment, loadFlags.createLoadOptions("delete")));
     }
     return 0;
   }

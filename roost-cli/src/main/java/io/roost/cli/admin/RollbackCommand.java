@@ -21,10 +21,7 @@ final class RollbackCommand extends AdminCommand {
   protected int executeCommand(ObjectStore store) {
     try (Publisher publisher = new Publisher(store)) {
       printVersion(
-          publisher.rollBackSegment(
-              segment,
-              version,
-              publisher.startLoad(segment, loadFlags.createLoadOptions("rollback"))));
+          publisher.rollBackSegment(segment, version, loadFlags.createLoadOptions("rollback")));
     }
     return 0;
   }

@@ -28,7 +28,8 @@ public final class LoadFlags {
   @Option(
       names = "--load-id",
       paramLabel = "ID",
-      description = "Makes the command safe to repeat: an ID that won prints its original version.")
+      description =
+          "Makes the command safe to repeat: an ID that won prints its original version. A load that can drop added ids also needs --start-version or --base.")
   @Nullable String loadId;
 
   @Option(names = "--note", paramLabel = "NAME=VALUE", description = "Adds a note to the history.")

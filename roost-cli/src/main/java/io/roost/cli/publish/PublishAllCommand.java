@@ -53,12 +53,12 @@ final class PublishAllCommand extends LoadCommand {
 
   @Option(
       names = "--allow-removals",
-      paramLabel = "NAME",
+      paramLabel = "NAME[@N]",
       arity = "0..1",
       split = ",",
       fallbackValue = ALL_SEGMENTS,
       description =
-          "Let these segments, or all without a NAME, drop ids although they have had additions.")
+          "Let these segments, or all without a NAME, drop ids although they have had additions. With --load-id they need N, their start version.")
   List<String> removalSegments = new ArrayList<>();
 
   @Option(
@@ -187,6 +187,16 @@ final class PublishAllCommand extends LoadCommand {
           "DIRECTORY " + Arguments.quoteValue(directory) + " has no input files");
     }
     InputOptions inputOptions = inputFlags.getInputOptions();
+    Map<String, @Nullable Long> removalStarts = new HashMap<>();
+    for (String argument : removalSegments) {
+      int index = argument.indexOf('@');
+      removalStarts.put(
+          index < 0 ? argument : argument.substring(0, index),
+          index < 0
+              ? null
+              : Arguments.parseDecimal(
+                  "N of --allow-removals", argument.substring(index + 1), 0, Long.MAX_VALUE));
+    }
     Map<String, Path> pathsBySegment = new HashMap<>();
     List<LoadRequest> requests = new ArrayList<>();
     for (Path path : paths) {
@@ -203,14 +213,15 @@ final class PublishAllCommand extends LoadCommand {
               .withSource(path.toString())
               .withAllowEmpty(inputFlags.allowEmpty)
               .withOverridePolicy(overridePolicy)
+              .withStartVersion(removalStarts.get(segment))
               .withAllowRemovals(
-                  removalSegments.contains(segment) || removalSegments.contains(ALL_SEGMENTS));
+                  removalStarts.containsKey(segment) || removalStarts.containsKey(ALL_SEGMENTS));
       IdSource source = createSource(path, inputOptions);
       SegmentChange change =
           isAddition ? new SegmentChange.Update(source, null) : new SegmentChange.Replace(source);
       requests.add(new LoadRequest(segment, change, options, null));
     }
-    for (String segment : removalSegments) {
+    for (String segment : removalStarts.keySet()) {
       if (!segment.equals(ALL_SEGMENTS) && !pathsBySegment.containsKey(segment)) {
         throw Arguments.createError(
             "--allow-removals names %s, but DIRECTORY has no input for that segment"

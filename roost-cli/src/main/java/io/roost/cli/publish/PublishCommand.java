@@ -121,7 +121,10 @@ final class PublishCommand extends LoadCommand {
     LoadOptions options = createLoadOptions(source);
     // The listing of an input's parts fixes its content, so it must follow the start.
     if (!inputs.isEmpty() || !removedInputs.isEmpty()) {
-      options = publisher.startLoad(segment, options);
+      options =
+          removedInputs.isEmpty() || parseAsOf() != null
+              ? publisher.startLoad(segment, options)
+              : publisher.startRemoval(segment, options);
     }
     IdSource replacement = resolveSource(resolver, inputs);
     SegmentChange change =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -157,6 +158,22 @@ class PublishAllCommandTest {
 
     assertThatThrownBy(() -> runCommand(store, directory.toString()))
         .hasMessageContaining("1 of 2 segments failed, 1 succeeded");
+  }
+
+  @Test
+  void aLoadIdNeedsTheStartOfEachSegmentThatMayDropAddedIds() throws IOException {
+    Files.writeString(directory.resolve("a.txt"), "1\n");
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("a", IdSet.of(1));
+      publisher.addIds("a", IdSet.of(2), LoadOptions.DEFAULT);
+    }
+
+    assertThatThrownBy(
+            () -> runCommand(store, directory.toString(), "--load-id=x", "--allow-removals=a"))
+        .hasMessageContaining("1 of 1 segments failed");
+    assertThat(output.toString()).contains("a: precondition_required");
+    runCommand(store, directory.toString(), "--load-id=x", "--allow-removals=a@2", "--json");
+    assertThat(output.toString()).contains("\"version\":3");
   }
 
   @Test

@@ -10,13 +10,18 @@ import java.util.HexFormat;
  * pointer's {@link AbortFilter} has the load id.
  *
  * @param request identifies the refused parameters and content; empty for a cancellation, which
- *     applies to every request
+ *     applies to every request. That of a named token starts with {@code token=NAME} and a line
+ *     feed.
  */
 public record AbortRecord(String loadId, String request, ErrorCode code, String message) {
   public static String getKey(String segment, String loadId, String request) {
     // A load id has no line feed.
     byte[] hash = VersionRecord.hashLoadId(request.isEmpty() ? loadId : loadId + "\n" + request);
     return VersionRecord.PREFIX + segment + "/aborts/" + HexFormat.of().formatHex(hash);
+  }
+
+  public AbortRecord withRequest(String value) {
+    return new AbortRecord(loadId, value, code, message);
   }
 
   public RoostException createError() {

@@ -22,7 +22,7 @@ public enum VersionKind {
   /** A version with {@link CombinedLoads} that is no {@link #ADDITION}. */
   COMBINED_REMOVALS;
 
-  /** The count and checksum of an update's added and removed ids. */
+  /** The counts of an update's added and removed ids, each with all or part of a checksum. */
   public static final String UPDATE_NOTE = "update";
 
   public static final String ALLOW_REMOVALS_NOTE = "allow_removals";

@@ -16,6 +16,7 @@ import io.roost.storage.metadata.Pointer;
 import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes refusals and cancellations of one segment's loads final. Blocking and thread-safe.
@@ -40,8 +41,17 @@ import java.util.stream.Stream;
 final class AbortLog {
   static final int PARALLELISM = 256;
 
+  /**
+   * A record with this request aborts nothing. It shows that the load id has records under keys
+   * that release 0.6.0 did not write, so that a false hit of the filter need not read those.
+   */
+  private static final String MARKER_REQUEST = "marker";
+
+  /** The abort of {@code name}. The request of {@code record} has no token's scope. */
+  record Abort(LoadName name, AbortRecord record) {}
+
   private record PendingFence(
-      List<String> loadIds, CompletableFuture<Map<String, LoadLookup>> result) {}
+      List<LoadName> names, CompletableFuture<Map<LoadName, LoadLookup>> result) {}
 
   private final SegmentPublisher publisher;
 
@@ -76,33 +86,67 @@ final class AbortLog {
    * Returns a record that ends an attempt on {@code pointer}.
    *
    * @param content as in {@link LoadOptions#describeRequest}
+   * @param update the load's update, or null. Releases up to 0.6.0 described it by its checksums.
    */
   Optional<AbortRecord> findAbort(
-      Pointer pointer, String loadId, LoadOptions options, Supplier<String> content) {
-    if (!pointer.settings().aborts().mayContainLoad(loadId)) {
+      Pointer pointer,
+      LoadName name,
+      LoadOptions options,
+      Supplier<String> content,
+      @Nullable IdUpdate update) {
+    if (!pointer.settings().aborts().mayContainLoad(name.loadId())) {
       return Optional.empty();
     }
-    List<String> requests =
-        Stream.of("", options.describeRequest(content.get()), options.requestKey())
-            .distinct()
-            .toList();
+    String described = options.describeRequest(content.get());
+    // Each maps the request in a key to the one that the attempt would record.
+    Map<String, String> unscoped = new LinkedHashMap<>();
+    unscoped.put("", "");
+    unscoped.put(
+        update == null ? described : options.describeRequest(update.formatChecksumSummary()),
+        described);
+    unscoped.put(options.requestKey(), options.requestKey());
+    unscoped.put(MARKER_REQUEST, MARKER_REQUEST);
+    Optional<AbortRecord> found = readFirstRecord(name, unscoped);
+    if (found.filter(record -> record.request().equals(MARKER_REQUEST)).isEmpty()) {
+      return found;
+    }
+    Map<String, String> scoped = new LinkedHashMap<>();
+    for (String request : List.of("", described, options.requestKey())) {
+      name.listBindingScopes().forEach(scope -> scoped.put(scope + request, request));
+    }
+    return readFirstRecord(name, scoped);
+  }
+
+  /** Returns the record of the first key of {@code requests} that has one, with its value. */
+  private Optional<AbortRecord> readFirstRecord(LoadName name, Map<String, String> requests) {
     Map<String, AbortRecord> found = new ConcurrentHashMap<>();
     publisher.environment.forEachInParallel(
-        requests,
+        requests.entrySet(),
         requests.size(),
-        request -> readRecord(loadId, request).ifPresent(record -> found.put(request, record)));
-    return requests.stream().filter(found::containsKey).findFirst().map(found::get);
+        request ->
+            readRecord(name.loadId(), request.getKey())
+                .ifPresent(
+                    record -> found.put(request.getKey(), record.withRequest(request.getValue()))));
+    return requests.keySet().stream().filter(found::containsKey).findFirst().map(found::get);
   }
 
   /**
-   * Aborts the loads of {@code records}, and returns their look-ups by load id. The abort is final
-   * unless the look-up has a committed version.
+   * Aborts the loads, and returns their look-ups. An abort is final unless its look-up has a
+   * committed version.
    */
-  Map<String, LoadLookup> abortLoads(Collection<AbortRecord> records) {
+  Map<LoadName, LoadLookup> abortLoads(Collection<Abort> aborts) {
+    List<AbortRecord> records = new ArrayList<>();
+    for (Abort abort : aborts) {
+      for (String scope : abort.name.listWrittenScopes()) {
+        records.add(abort.record.withRequest(scope + abort.record.request()));
+      }
+      if (!records.getLast().request().isEmpty()) {
+        records.add(abort.record.withRequest(MARKER_REQUEST));
+      }
+    }
     publisher.environment.forEachInParallel(records, PARALLELISM, this::writeRecord);
     var fence =
-        new PendingFence(
-            records.stream().map(AbortRecord::loadId).toList(), new CompletableFuture<>());
+        new PendingFence(aborts.stream().map(Abort::name).toList(), new CompletableFuture<>());
     pendingFences.add(fence);
     while (!fence.result.isDone()) {
       fenceWrite.runOrJoin(this::writePendingFences);
@@ -111,8 +155,8 @@ final class AbortLog {
     return fence.result.join();
   }
 
-  LoadLookup abortLoad(AbortRecord record) {
-    return requireNonNull(abortLoads(List.of(record)).get(record.loadId()));
+  LoadLookup abortLoad(LoadName name, AbortRecord record) {
+    return requireNonNull(abortLoads(List.of(new Abort(name, record))).get(name));
   }
 
   /** A corrupt record still shows by its key that the load was aborted. */
@@ -143,23 +187,23 @@ final class AbortLog {
     for (PendingFence fence = pendingFences.poll(); fence != null; fence = pendingFences.poll()) {
       fences.add(fence);
     }
-    List<String> loadIds =
-        fences.stream().flatMap(fence -> fence.loadIds.stream()).distinct().toList();
+    List<LoadName> names =
+        fences.stream().flatMap(fence -> fence.names.stream()).distinct().toList();
     try {
-      Map<String, LoadLookup> lookups =
-          Backoff.retryConditionalWrite(publisher.environment, () -> swapPointer(loadIds));
+      Map<LoadName, LoadLookup> lookups =
+          Backoff.retryConditionalWrite(publisher.environment, () -> swapPointer(names));
       fences.forEach(fence -> fence.result.complete(lookups));
     } catch (RuntimeException | Error failure) {
       fences.forEach(fence -> fence.result.completeExceptionally(failure));
     }
   }
 
-  private Map<String, LoadLookup> swapPointer(List<String> loadIds) {
+  private Map<LoadName, LoadLookup> swapPointer(List<LoadName> names) {
     VerifiedPointer observed = publisher.readPointer();
     Pointer pointer = observed.getPointer();
-    Map<String, LoadLookup> lookups = new ConcurrentHashMap<>();
+    Map<LoadName, LoadLookup> lookups = new ConcurrentHashMap<>();
     publisher.environment.forEachInParallel(
-        loadIds, PARALLELISM, loadId -> lookups.put(loadId, publisher.lookUpLoad(pointer, loadId)));
+        names, PARALLELISM, name -> lookups.put(name, publisher.lookUpLoad(pointer, name)));
     List<String> abortedIds =
         lookups.values().stream()
             .filter(lookup -> lookup.committed() == null)

@@ -30,7 +30,7 @@ public final class GeneratedLoadIds {
         : OptionalLong.empty();
   }
 
-  static boolean hasUnnamedBase(String generatedId, long version) {
-    return generatedId.endsWith(UNNAMED_BASE_INFIX + version);
+  static boolean hasUnnamedBase(String loadId, long version) {
+    return findStartVersion(loadId).isPresent() && loadId.endsWith(UNNAMED_BASE_INFIX + version);
   }
 }

@@ -5,11 +5,8 @@ import io.roost.bitmap.ObjectDescriptor;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.Arguments;
 import io.roost.storage.ObjectUploader;
-import io.roost.storage.metadata.CombinedLoads;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.UpdateIds;
-import io.roost.storage.metadata.VersionKind;
-import io.roost.storage.metadata.VersionRecord;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
@@ -23,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ids to add to a base version, and ids to remove from it afterwards.
  *
- * @param summary the cardinality and root checksum of both, which identify a repeat on any base
+ * @param summary the cardinality of both, and 8 bits of their checksums, for permanent records. A
+ *     list that is too long for {@link UpdateIds} has its whole checksum.
  * @param events the same ids with their times, or null for an update without
  * @param loads those of which this is the sum, for the history
  */
@@ -34,6 +32,12 @@ public record IdUpdate(
     @Nullable Events events,
     List<UpdateIds.Load> loads) {
   private static final SegmentObject NO_IDS = SegmentObject.encode(IdSet.of());
+
+  /**
+   * 2^24 ids share each value, in every record, so no number of records identifies one. After the
+   * ids are erased, these bits still detect 255 of 256 reuses of a load id.
+   */
+  private static final int SHORT_CHECKSUM_MASK = 0xFF;
 
   /** Copies the ids. Null means that the load has no such input. */
   public static IdUpdate of(@Nullable IdSet added, @Nullable IdSet removed) {
@@ -61,17 +65,15 @@ public record IdUpdate(
     return of(Events.of(ids, stamps));
   }
 
-  /** Both checksums of the summary cover all {@code events}, with their times. */
   public static IdUpdate of(Events events) {
     SegmentObject added = selectIds(events, true);
     SegmentObject removed = selectIds(events, false);
-    String checksum = ":" + HexFormat.of().toHexDigits(events.computeChecksum());
     StringJoiner summary = new StringJoiner(" ");
     if (added.getCardinality() > 0 || removed.getCardinality() == 0) {
-      summary.add("+" + added.getCardinality() + checksum);
+      summary.add(summarizeList("+", added));
     }
     if (removed.getCardinality() > 0) {
-      summary.add("-" + removed.getCardinality() + checksum);
+      summary.add(summarizeList("-", removed));
     }
     return new IdUpdate(added, removed, summary.toString(), events, List.of());
   }
@@ -104,12 +106,27 @@ public record IdUpdate(
     return added.getCardinality() + removed.getCardinality();
   }
 
-  /** Returns whether {@code loadId} made this update in {@code record}. */
-  boolean matchesLoad(VersionRecord record, String loadId) {
-    return summary.equals(
-        record.loadId().equals(loadId)
-            ? record.notes().get(VersionKind.UPDATE_NOTE)
-            : CombinedLoads.findSummary(record, loadId).orElse(null));
+  /**
+   * Returns the summary that releases up to 0.6.0 stored. It identifies the ids: never store it.
+   */
+  String formatChecksumSummary() {
+    StringJoiner result = new StringJoiner(" ");
+    for (String sign : List.of("+", "-")) {
+      SegmentObject ids = sign.equals("+") ? added : removed;
+      if (summary.contains(sign)) {
+        int checksum =
+            events == null ? ids.getDescriptor().directoryChecksum() : events.computeChecksum();
+        result.add(formatList(sign, ids, checksum));
+      }
+    }
+    return result.toString();
+  }
+
+  /** Describes the update for a permanent refusal: by its summary and its times. */
+  String describeContent() {
+    return events == null
+        ? summary
+        : summary + " times=" + Arrays.hashCode(events.streamStamps().sorted().toArray());
   }
 
   private static SegmentObject summarizeIds(
@@ -118,9 +135,17 @@ public record IdUpdate(
       return NO_IDS;
     }
     SegmentObject object = encodeIds(ids);
-    int checksum = object.getDescriptor().directoryChecksum();
-    summary.add(sign + object.getCardinality() + ":" + HexFormat.of().toHexDigits(checksum));
+    summary.add(summarizeList(sign, object));
     return object;
+  }
+
+  private static String summarizeList(String sign, SegmentObject ids) {
+    int mask = ids.getCardinality() <= UpdateIds.MAX_ID_COUNT ? SHORT_CHECKSUM_MASK : -1;
+    return formatList(sign, ids, ids.getDescriptor().directoryChecksum() & mask);
+  }
+
+  private static String formatList(String sign, SegmentObject ids, int checksum) {
+    return sign + ids.getCardinality() + ":" + HexFormat.of().toHexDigits(checksum);
   }
 
   /** Returns {@code ids} in the form that an update holds, which {@link #of} does not copy. */

@@ -43,6 +43,7 @@ public final class Load {
   private final MetadataReader metadata;
   private final HistoryLinks links;
   private final AbortLog aborts;
+  private final UpdateMatcher matcher;
   private final RebaseRules rules;
   private final EventHistory events;
   private final LoadOptions options;
@@ -68,6 +69,7 @@ public final class Load {
     this.metadata = publisher.metadata;
     this.links = publisher.links;
     this.aborts = publisher.aborts;
+    this.matcher = publisher.matcher;
     this.rules = publisher.rules;
     this.events = publisher.events;
     this.options = options;
@@ -220,8 +222,16 @@ public final class Load {
 
   /** Publishes the base version with {@code update} applied. A repeat needs no base object. */
   public VersionRecord publishUpdate(IdUpdate update) {
-    return publishUpdate(
-        update, record -> update.matchesLoad(record, transaction.getLookup().storedId()));
+    return publishUpdate(update, record -> hasUploaded(record) || matchesUpdate(update, record));
+  }
+
+  /** Returns whether this attempt, and no other of its load id, has published {@code record}. */
+  boolean hasUploaded(VersionRecord record) {
+    return transaction.hasUploaded(record);
+  }
+
+  private boolean matchesUpdate(IdUpdate update, VersionRecord record) {
+    return matcher.matchesLoad(update, record, transaction.getLookup().storedId());
   }
 
   /**
@@ -264,12 +274,16 @@ public final class Load {
    * Fails if {@link #publishIds} would refuse {@code ids}. It writes nothing, so it is not final.
    */
   public void checkGuards(IdSet ids) {
-    Optional<AbortRecord> abort =
-        aborts.findAbort(getPointer(), getLoadId(), options, () -> describeContent(ids));
+    Optional<AbortRecord> abort = findAbort(() -> describeContent(ids));
     if (abort.isPresent()) {
       throw abort.get().createError();
     }
     applyGuards(ids, false);
+  }
+
+  private Optional<AbortRecord> findAbort(Supplier<String> content) {
+    IdUpdate update = updatedSet == null ? null : updatedSet.getUpdate();
+    return aborts.findAbort(getPointer(), transaction.getLookup().name(), options, content, update);
   }
 
   private String describeContent(IdSet ids) {
@@ -277,7 +291,7 @@ public final class Load {
       return new TreeMap<>(replacement.derivation).toString();
     }
     return findUpdatedSet(ids)
-        .map(updated -> updated.getUpdate().summary())
+        .map(updated -> updated.getUpdate().describeContent())
         .orElseGet(() -> ObjectUploader.computeDescriptor(ids).toString());
   }
 
@@ -285,7 +299,7 @@ public final class Load {
   private void applyGuards(IdSet ids, boolean isRepair) {
     IdUpdate update =
         replacement == null ? findUpdatedSet(ids).map(UpdatedSet::getUpdate).orElse(null) : null;
-    transaction.getLookup().checkReplay(update);
+    transaction.getLookup().checkReplay(update, matcher);
     var guards = new PublishGuards(getPointer(), options);
     if (replacement != null) {
       guards.checkEventTime(replacement.stamp, events.getCurrentTime());
@@ -349,8 +363,7 @@ public final class Load {
 
   /** As above, for {@link #publishUpdate}. */
   public VersionRecord previewRepeat(IdUpdate update) {
-    return transaction.checkRepeat(
-        record -> update.matchesLoad(record, transaction.getLookup().storedId()));
+    return transaction.checkRepeat(record -> matchesUpdate(update, record));
   }
 
   /** As above, for a replacement with an event time. */
@@ -361,7 +374,7 @@ public final class Load {
   /** Fails with {@code conflict} if this load id has won a version that a rollback has undone. */
   public void checkNotUndone() {
     if (!isRepeated()) {
-      transaction.getLookup().checkReplay(null);
+      transaction.getLookup().checkNotUndone();
     }
   }
 
@@ -393,7 +406,7 @@ public final class Load {
    * @param content as in {@link LoadOptions#describeRequest}
    */
   private void runGuard(Supplier<String> content, Runnable guard) {
-    Optional<AbortRecord> found = aborts.findAbort(getPointer(), getLoadId(), options, content);
+    Optional<AbortRecord> found = findAbort(content);
     if (found.isPresent()) {
       abortLoad(found.get(), found.get().createError());
     } else if (!getPolicy().equals(passedPolicy)) {
@@ -420,7 +433,7 @@ public final class Load {
   }
 
   private void abortLoad(AbortRecord record, RoostException error) {
-    if (aborts.abortLoad(record).committed() == null) {
+    if (aborts.abortLoad(transaction.getLookup().name(), record).committed() == null) {
       throw error;
     }
     transaction.refreshPointer();
@@ -471,7 +484,7 @@ public final class Load {
     if (isRepeated()) {
       return repeatVersion(isCopy);
     }
-    transaction.getLookup().checkReplay(null);
+    transaction.getLookup().checkNotUndone();
     long seenVersion = Math.max(startVersion, version);
     IdUpdate laterUpdates = rules.readUpdates(getPointer(), seenVersion);
     beforeDownload.accept(data);
@@ -498,7 +511,7 @@ public final class Load {
 
   /** Deletes the segment. Its policy treats that as removing every id. */
   public VersionRecord publishTombstone() {
-    transaction.getLookup().checkReplay(null);
+    transaction.getLookup().checkNotUndone();
     if (startVersion < getBaseVersion()) {
       throw rules.createConflict(startVersion, "was updated at version " + getBaseVersion());
     }

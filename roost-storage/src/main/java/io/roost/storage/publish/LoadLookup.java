@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionRecord;
@@ -9,35 +11,66 @@ import org.jspecify.annotations.Nullable;
  * What the history holds of a load id.
  *
  * <p>Invariant: a stored id wins at most one version. An addition that a rollback undid is
- * therefore applied again under a stored id that every process derives from the undone version.
+ * therefore applied again under a stored id that every process derives from the undone version, and
+ * a load whose id another token has used under one that it derives from its own token's name.
  *
- * @param loadId the caller's id
+ * @param name the caller's id
  * @param storedId the id under which the load is recorded
  * @param committed the version that {@code storedId} has won, or null
- * @param undone the version that {@code loadId} won, if a rollback has undone it
+ * @param undone the first version that the load won, if a rollback has undone it
+ * @param undoneId the stored id in {@code undone}
  */
 record LoadLookup(
-    String loadId,
+    LoadName name,
     String storedId,
     @Nullable VersionRecord committed,
-    @Nullable VersionRecord undone) {
+    @Nullable VersionRecord undone,
+    @Nullable String undoneId) {
+
   static LoadLookup createUnused(String loadId) {
-    return new LoadLookup(loadId, loadId, null, null);
+    return createUnused(new LoadName(loadId, null));
+  }
+
+  static LoadLookup createUnused(LoadName name) {
+    return new LoadLookup(name, name.loadId(), null, null, null);
+  }
+
+  String loadId() {
+    return name.loadId();
   }
 
   LoadLookup withCommitted(@Nullable VersionRecord record) {
-    return new LoadLookup(loadId, storedId, record, undone);
+    return new LoadLookup(name, storedId, record, undone, undoneId);
   }
 
   /** Continues a look-up after {@code storedId} was found in the undone {@code record}. */
   LoadLookup withUndone(VersionRecord record) {
-    return new LoadLookup(
-        loadId, loadId + "~" + record.version(), null, undone == null ? record : undone);
+    String nextId = loadId() + "~" + record.version();
+    return undone == null
+        ? new LoadLookup(name, nextId, null, record, storedId)
+        : new LoadLookup(name, nextId, null, undone, undoneId);
   }
 
-  /** Returns whether {@code loadId} has won a version, undone or not. */
+  /** Continues a look-up after {@code storedId} was found to be another token's. */
+  LoadLookup withAlternativeId() {
+    return new LoadLookup(name, name.formatAlternative(storedId), null, undone, undoneId);
+  }
+
+  /** Returns whether {@code record}, which contains {@code storedId}, has it from another token. */
+  boolean isTakenIn(VersionRecord record) {
+    return !name.ownsLoad(record, storedId);
+  }
+
+  /** Returns whether the load has won a version, undone or not. */
   boolean hasWon() {
     return committed != null || undone != null;
+  }
+
+  /** Fails if the load was undone. */
+  void checkNotUndone() {
+    if (undone != null) {
+      throw createUndoneError(undone);
+    }
   }
 
   /**
@@ -45,14 +78,10 @@ record LoadLookup(
    *
    * @param update null if the load is no update
    */
-  void checkReplay(@Nullable IdUpdate update) {
-    if (undone == null) {
-      return;
-    }
+  void checkReplay(@Nullable IdUpdate update, UpdateMatcher matcher) {
     if (update == null || update.hasRemoval()) {
-      throw createUndoneError(undone);
-    }
-    if (!update.matchesLoad(undone, loadId)) {
+      checkNotUndone();
+    } else if (undone != null && !matcher.matchesLoad(update, undone, requireNonNull(undoneId))) {
       throw createReuseError(undone);
     }
   }
@@ -61,13 +90,13 @@ record LoadLookup(
     return new RoostException(
         ErrorCode.CONFLICT,
         "load id %s published %s@%d, which a rollback has undone; use a new load id to publish it again"
-            .formatted(loadId, record.segment(), record.version()));
+            .formatted(loadId(), record.segment(), record.version()));
   }
 
   RoostException createReuseError(VersionRecord record) {
     return new RoostException(
         ErrorCode.INVALID_ARGUMENT,
         "load id %s already published %s@%d with other content"
-            .formatted(loadId, record.segment(), record.version()));
+            .formatted(loadId(), record.segment(), record.version()));
   }
 }

@@ -289,9 +289,19 @@ public record LoadOptions(
     return baseVersion != null && baseVersion > 0;
   }
 
-  /** Returns whether the start version matters and is not fixed yet. */
+  /** Returns whether the start version or the base depends on a record that has not been read. */
   boolean needsStart() {
-    return !namesBase() && (origin == null || !origin.isStarted());
+    return (!namesBase() || hasStartRecord()) && (origin == null || !origin.isStarted());
+  }
+
+  /** Returns whether the load id is the caller's, and does not hold the start version itself. */
+  public boolean hasStartRecord() {
+    return loadId != null && GeneratedLoadIds.findStartVersion(loadId).isEmpty();
+  }
+
+  /** Returns the load id with the origin's token, or null if the id is to be generated. */
+  public @Nullable LoadName getLoadName() {
+    return loadId == null ? null : new LoadName(loadId, origin == null ? null : origin.tokenName());
   }
 
   /** Runs the origin's {@link LoadOrigin#callerCheck}. */

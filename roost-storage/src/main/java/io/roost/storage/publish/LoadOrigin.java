@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The call or request that a load comes from.
  *
@@ -9,26 +11,28 @@ package io.roost.storage.publish;
  *     and throws a {@link LoadDroppedException} to drop this attempt
  * @param replayCheck as {@code callerCheck}, for an addition that a rollback after its start undid
  * @param isStarted whether {@link Publisher#startLoad} has fixed the start version
+ * @param tokenName as in {@link LoadName}
  */
 public record LoadOrigin(
     long arrivalNanos,
     boolean isDryRun,
     Runnable callerCheck,
     Runnable replayCheck,
-    boolean isStarted) {
+    boolean isStarted,
+    @Nullable String tokenName) {
   public LoadOrigin(long arrivalNanos, boolean isDryRun) {
-    this(arrivalNanos, isDryRun, () -> {}, () -> {}, false);
+    this(arrivalNanos, isDryRun, () -> {}, () -> {}, false, null);
   }
 
   public LoadOrigin withCallerCheck(Runnable value) {
-    return new LoadOrigin(arrivalNanos, isDryRun, value, replayCheck, isStarted);
+    return new LoadOrigin(arrivalNanos, isDryRun, value, replayCheck, isStarted, tokenName);
   }
 
   LoadOrigin markDryRun() {
-    return new LoadOrigin(arrivalNanos, true, callerCheck, replayCheck, isStarted);
+    return new LoadOrigin(arrivalNanos, true, callerCheck, replayCheck, isStarted, tokenName);
   }
 
   LoadOrigin markStarted() {
-    return new LoadOrigin(arrivalNanos, isDryRun, callerCheck, replayCheck, true);
+    return new LoadOrigin(arrivalNanos, isDryRun, callerCheck, replayCheck, true, tokenName);
   }
 }

@@ -54,7 +54,9 @@ final class LookupRefresher {
       VersionRecord winner = winners.get(update.lookup.storedId());
       if (update.searchedVersion <= lastUnreadVersion
           || (update.searchedVersion <= rollbackVersion && update.lookup.hasWon())
-          || (winner == null && update.lookup.committed() != null)) {
+          || (winner == null
+              ? update.lookup.committed() != null
+              : update.lookup.isTakenIn(winner))) {
         unresolved.add(update);
       } else {
         update.lookup = update.lookup.withCommitted(winner);
@@ -63,7 +65,7 @@ final class LookupRefresher {
     publisher.environment.forEachInParallel(
         unresolved,
         SegmentPublisher.HISTORY_READ_PARALLELISM,
-        update -> update.lookup = publisher.lookUpLoad(pointer, update.lookup.loadId()));
+        update -> update.lookup = publisher.lookUpLoad(pointer, update.lookup.name()));
     pending.forEach(update -> update.searchedVersion = pointer.getVersion());
   }
 

@@ -38,6 +38,10 @@ public final class PendingUpdate {
   /** Each attempt of the batch brings it up to that attempt's base. */
   LoadLookup lookup;
 
+  /** Whether the update's own attempt has won, so that its content needs no comparison. */
+  boolean isOriginal;
+
+  private final UpdateMatcher matcher;
   private final String segment;
   private final @Nullable SegmentVersion startData;
 
@@ -56,7 +60,13 @@ public final class PendingUpdate {
   /** The events that the batch's latest plan applies. */
   @Nullable Events appliedEvents;
 
-  PendingUpdate(Pointer pointer, long startVersion, LoadLookup lookup, LoadOptions options) {
+  PendingUpdate(
+      Pointer pointer,
+      long startVersion,
+      LoadLookup lookup,
+      LoadOptions options,
+      UpdateMatcher matcher) {
+    this.matcher = matcher;
     this.segment = pointer.segment();
     this.startVersion = startVersion;
     this.startRevision = pointer.revision();
@@ -106,7 +116,12 @@ public final class PendingUpdate {
   /** Waits for the batch that took this update. See {@link Publisher} for the outcomes. */
   public VersionRecord awaitResult() {
     StorageEnvironment.joinFuture(result);
-    return result.join();
+    VersionRecord record = result.join();
+    // The comparison may read the store, so it runs on the caller's thread and not on the batch's.
+    if (!isOriginal && !matcher.matchesLoad(getChange(), record, lookup.storedId())) {
+      throw lookup.createReuseError(record);
+    }
+    return record;
   }
 
   IdUpdate getChange() {
@@ -115,7 +130,7 @@ public final class PendingUpdate {
 
   /** Applies the rules of every uncommitted update. See {@link RebaseRules#checkUpdates}. */
   void checkBase(Pointer pointer, RebaseRules rules) {
-    lookup.checkReplay(getChange());
+    lookup.checkReplay(getChange(), matcher);
     rules.checkNoDeletion(pointer, startVersion);
     if (startData == null || pointer.getData() == null) {
       throw Load.createMissingBaseError(segment);
@@ -130,7 +145,9 @@ public final class PendingUpdate {
   void refreshAbort(Pointer pointer, AbortLog aborts) {
     if (!pointer.settings().aborts().equals(checkedAborts)) {
       abort =
-          aborts.findAbort(pointer, lookup.loadId(), options, getChange()::summary).orElse(null);
+          aborts
+              .findAbort(pointer, lookup.name(), options, getChange()::describeContent, getChange())
+              .orElse(null);
       checkedAborts = pointer.settings().aborts();
     }
   }
@@ -141,7 +158,7 @@ public final class PendingUpdate {
 
   AbortRecord createRefusal(RoostException error) {
     return AbortLog.createRefusal(
-        lookup.loadId(), options.describeRequest(getChange().summary()), error);
+        lookup.loadId(), options.describeRequest(getChange().describeContent()), error);
   }
 
   /** Returns the name of the load's token, or the empty string. */
@@ -159,14 +176,5 @@ public final class PendingUpdate {
 
   String formatEntry() {
     return CombinedLoads.formatEntry(lookup.storedId(), getChange().summary());
-  }
-
-  /** Completes the load with the announced version that its load id has won. */
-  void acknowledgeVersion(VersionRecord record) {
-    if (getChange().matchesLoad(record, lookup.storedId())) {
-      result.complete(record);
-    } else {
-      result.completeExceptionally(lookup.createReuseError(record));
-    }
   }
 }

@@ -80,13 +80,13 @@ final class PointerTransaction {
   private final LoadIndex loadIndex;
   private final SegmentPublisher publisher;
   private final String segment;
-  private final LoadLookup lookup;
   private final LoadOptions options;
   private final VersionTimeline timeline;
   private final long sentNanos;
   private final long baseVersion;
   private final @Nullable SegmentVersion baseData;
 
+  private LoadLookup lookup;
   private VerifiedPointer observed;
   private @Nullable SegmentVersion upload;
   private SwapListener listener = new SwapListener() {};
@@ -181,6 +181,11 @@ final class PointerTransaction {
     return committed;
   }
 
+  /** Returns whether {@code record} has the object of this attempt, and so its content. */
+  boolean hasUploaded(VersionRecord record) {
+    return upload != null && upload.equals(record.data());
+  }
+
   /** Announces the version that this load id has already won. */
   VersionRecord repeatVersion(Predicate<VersionRecord> hasSameContent) {
     VersionRecord record = requireNonNull(committed, "the load id has not won");
@@ -256,6 +261,10 @@ final class PointerTransaction {
           successor.containsLoad(lookup.storedId())
               ? successor
               : loadIndex.findLoad(getPointer(), lookup.storedId()).orElse(null);
+      if (committed != null && lookup.isTakenIn(committed)) {
+        lookup = publisher.lookUpLoad(getPointer(), lookup.name());
+        committed = lookup.committed();
+      }
       if (committed == null) {
         throw reportConflict(baseVersion, successor);
       }

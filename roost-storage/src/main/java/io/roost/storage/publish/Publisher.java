@@ -68,10 +68,26 @@ public final class Publisher implements AutoCloseable {
 
   /**
    * Returns {@code options} with the start version of their origin, or of an earlier attempt of
-   * their load id. Call this first if a load does anything before it begins, and for a removal.
+   * their load id. Call this first if a load does anything before it begins.
    */
   public LoadOptions startLoad(String segment, LoadOptions options) {
     return getSegment(segment).startLoad(options);
+  }
+
+  /**
+   * As {@link #startLoad}, for a removal without an event time, a deletion or a rollback.
+   *
+   * @throws RoostException {@code precondition_required} if the segment has had an addition, and
+   *     {@code options} have a new load id but no start version or base
+   */
+  public LoadOptions startRemoval(String segment, LoadOptions options) {
+    return getSegment(segment).startLoad(options, true);
+  }
+
+  /** Returns the first version that {@code name} has won as of {@code pointer}, undone or not. */
+  public Optional<VersionRecord> findLoad(Pointer pointer, LoadName name) {
+    LoadLookup lookup = getSegment(pointer.segment()).lookUpLoad(pointer, name);
+    return Optional.ofNullable(lookup.undone() == null ? lookup.committed() : lookup.undone());
   }
 
   /**
@@ -98,7 +114,7 @@ public final class Publisher implements AutoCloseable {
     return beginUpdate(segment, options, false);
   }
 
-  /** As above. With {@code isRemoval}, it includes {@link #startLoad} at no further read. */
+  /** As above. With {@code isRemoval}, it includes {@link #startRemoval} at no further read. */
   public PendingUpdate beginUpdate(String segment, LoadOptions options, boolean isRemoval) {
     if (options.baseVersion() != null) {
       throw Arguments.createError(
@@ -193,7 +209,7 @@ public final class Publisher implements AutoCloseable {
    */
   public VersionRecord publishAfterUpdates(
       String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
-    return getSegment(segment).publishAfterUpdates(options, publish);
+    return getSegment(segment).publishAfterUpdates(startRemoval(segment, options), publish);
   }
 
   /** Replaces the current version of {@code segment}, if any, with {@code ids}. */
@@ -207,7 +223,7 @@ public final class Publisher implements AutoCloseable {
 
   /** Publishes a tombstone version. The segment's policy treats that as removing every id. */
   public VersionRecord deleteSegment(String segment, LoadOptions options) {
-    return beginLoad(segment, options).publishTombstone();
+    return beginLoad(segment, startRemoval(segment, options)).publishTombstone();
   }
 
   /** Publishes a copy of the retained {@code version}, with the updates after the load's start. */
@@ -223,8 +239,13 @@ public final class Publisher implements AutoCloseable {
    *     will not be applied again.
    */
   public Optional<VersionRecord> cancelLoad(String segment, String loadId) {
-    LoadOptions.checkLoadId(loadId);
-    return getSegment(segment).abortLoad(AbortLog.createCancellation(loadId));
+    return cancelLoad(segment, new LoadName(loadId, null));
+  }
+
+  /** As above, for the load of one token. */
+  public Optional<VersionRecord> cancelLoad(String segment, LoadName name) {
+    LoadOptions.checkLoadId(name.loadId());
+    return getSegment(segment).abortLoad(name, AbortLog.createCancellation(name.loadId()));
   }
 
   /**
@@ -236,14 +257,15 @@ public final class Publisher implements AutoCloseable {
    * @throws RoostException {@code refusal} if it has not won
    */
   public VersionRecord refuseLoad(String segment, LoadOptions options, RoostException refusal) {
-    if (options.loadId() == null) {
+    LoadName name = options.getLoadName();
+    if (name == null) {
       throw refusal;
     }
     if (options.requestKey().isEmpty()) {
       throw new IllegalArgumentException("options.requestKey must not be empty");
     }
     return getSegment(segment)
-        .abortLoad(AbortLog.createRefusal(options.loadId(), options.requestKey(), refusal))
+        .abortLoad(name, AbortLog.createRefusal(name.loadId(), options.requestKey(), refusal))
         .orElseThrow(() -> refusal);
   }
 

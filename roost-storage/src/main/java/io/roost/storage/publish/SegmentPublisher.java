@@ -49,6 +49,7 @@ final class SegmentPublisher {
   final TicketLock lock;
   final RebaseRules rules;
   final AbortLog aborts;
+  final UpdateMatcher matcher;
   final EventHistory events;
   final VersionTimeline timeline;
   private final StartSelector starts;
@@ -85,6 +86,7 @@ final class SegmentPublisher {
     this.links = new HistoryLinks(metadata, environment, scanPermits);
     this.loadIndex = new LoadIndex(store, environment, links, segment);
     this.lock = new TicketLock(store, environment, segment);
+    this.matcher = new UpdateMatcher(metadata);
     this.startPointer = Pointer.createInitial(segment);
     this.rules = new RebaseRules(this);
     this.aborts = new AbortLog(this);
@@ -113,10 +115,14 @@ final class SegmentPublisher {
   }
 
   LoadOptions startLoad(LoadOptions options) {
+    return startLoad(options, false);
+  }
+
+  LoadOptions startLoad(LoadOptions options, boolean isRemoval) {
     long readStartNanos = getNanoTime();
     timeline.recordArrival(segment, options.resolveOrigin(readStartNanos).arrivalNanos());
     return options.needsStart()
-        ? starts.fixStart(options, readPointerToFixStart(), readStartNanos)
+        ? starts.fixStart(options, isRemoval, readPointerToFixStart(), readStartNanos)
         : options;
   }
 
@@ -145,15 +151,16 @@ final class SegmentPublisher {
         Objects.requireNonNullElseGet(latestPointer.get(), () -> Pointer.createInitial(segment));
     CompletableFuture<Optional<LoadLookup>> earlyLookup =
         CompletableFuture.supplyAsync(
-                () -> Optional.of(lookUpLoad(expected, requested.loadId())), environment.executor())
+                () -> Optional.of(lookUpLoad(expected, requested.getLoadName())),
+                environment.executor())
             .exceptionally(_ -> Optional.empty());
     boolean fixesStart = isRemoval && requested.needsStart();
     Pointer shared = fixesStart ? readPointerToFixStart() : readStartPointer();
     LoadOptions options =
-        fixesStart ? starts.fixStart(requested, shared, readStartNanos) : requested;
+        fixesStart ? starts.fixStart(requested, true, shared, readStartNanos) : requested;
     Long startVersion = options.startVersion();
     if (startVersion == null) {
-      var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true, null);
+      var query = new StartQuery(arrivalNanos, 0, Long.MAX_VALUE, true);
       startVersion = starts.answerQuery(query, shared, arrivalNanos).version();
     }
     // Only a verified pointer tells a wrong start version from damage.
@@ -162,11 +169,11 @@ final class SegmentPublisher {
     LoadLookup lookup =
         (continuesPointer(pointer, expected) ? earlyLookup.join() : Optional.<LoadLookup>empty())
             .filter(early -> pointer.equals(expected) || isUnused(early, pointer))
-            .orElseGet(() -> lookUpLoad(pointer, options.loadId()));
+            .orElseGet(() -> lookUpLoad(pointer, options.getLoadName()));
     if (pointer.getData() == null && !lookup.hasWon()) {
       throw Load.createMissingBaseError(segment);
     }
-    return new PendingUpdate(pointer, startVersion, lookup, options);
+    return new PendingUpdate(pointer, startVersion, lookup, options, matcher);
   }
 
   /** Returns whether the short history of {@code pointer} has every version since {@code old}. */
@@ -186,25 +193,28 @@ final class SegmentPublisher {
   }
 
   private LoadLookup lookUpStartedLoad(Pointer pointer, LoadOptions started) {
-    LoadLookup lookup = lookUpLoad(pointer, started.loadId());
+    LoadLookup lookup = lookUpLoad(pointer, started.getLoadName());
     return started.loadId() == null
         ? LoadLookup.createUnused(GeneratedLoadIds.formatId(lookup.loadId(), started))
         : lookup;
   }
 
-  /** Generates a load id if {@code loadId} is null. */
-  LoadLookup lookUpLoad(Pointer pointer, @Nullable String loadId) {
-    if (loadId == null) {
+  /** Generates a load id if {@code name} is null. */
+  LoadLookup lookUpLoad(Pointer pointer, @Nullable LoadName name) {
+    if (name == null) {
       return LoadLookup.createUnused(
           new UUID(environment.random().nextLong(), environment.random().nextLong()).toString());
     }
-    LoadLookup lookup = LoadLookup.createUnused(loadId);
+    LoadLookup lookup = LoadLookup.createUnused(name);
     while (true) {
       VersionRecord record = loadIndex.findLoad(pointer, lookup.storedId()).orElse(null);
-      if (record == null || !links.isUndone(pointer, record.version())) {
+      if (record != null && lookup.isTakenIn(record)) {
+        lookup = lookup.withAlternativeId();
+      } else if (record != null && links.isUndone(pointer, record.version())) {
+        lookup = lookup.withUndone(record);
+      } else {
         return lookup.withCommitted(record);
       }
-      lookup = lookup.withUndone(record);
     }
   }
 
@@ -248,7 +258,7 @@ final class SegmentPublisher {
           lease.recordResult(record);
           return record;
         } catch (AttemptLostException loss) {
-          if (!isRebased) {
+          if (!isRebased && settleConflict(options)) {
             throw loss;
           }
         }
@@ -268,21 +278,32 @@ final class SegmentPublisher {
   /** Reads the later events without the lock, so that updates continue meanwhile. */
   @Nullable SegmentVersion searchHistory(LoadOptions options, TimedReplacement replacement) {
     Pointer pointer = readStartPointer();
-    if (!lookUpLoad(pointer, options.loadId()).hasWon()) {
+    if (!lookUpLoad(pointer, options.getLoadName()).hasWon()) {
       replacement.searchHistory(events, pointer);
     }
     return pointer.getData();
   }
 
+  /**
+   * Makes the conflict of an attempt with a base hold for those without, which can pass later
+   * versions. Returns false if one of them has won.
+   */
+  private boolean settleConflict(LoadOptions options) {
+    LoadName name = options.getLoadName();
+    return name == null
+        || !options.hasStartRecord()
+        || aborts.abortLoad(name, AbortLog.createCancellation(name.loadId())).committed() == null;
+  }
+
   /** Returns empty once no attempt of the load can commit, or else the version that it has won. */
-  Optional<VersionRecord> abortLoad(AbortRecord abort) {
-    LoadLookup lookup = lookUpLoad(readPointer().getPointer(), abort.loadId());
+  Optional<VersionRecord> abortLoad(LoadName name, AbortRecord abort) {
+    LoadLookup lookup = lookUpLoad(readPointer().getPointer(), name);
     if (lookup.committed() == null) {
-      lookup = aborts.abortLoad(abort);
+      lookup = aborts.abortLoad(name, abort);
     }
     if (lookup.committed() == null) {
       if (abort.request().isEmpty()) {
-        lookup.checkReplay(null); // A cancellation must not report that an undone load never won.
+        lookup.checkNotUndone(); // A cancellation must not report that an undone load never won.
       }
       return Optional.empty();
     }

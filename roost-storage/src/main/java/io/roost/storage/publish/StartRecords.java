@@ -22,48 +22,57 @@ final class StartRecords {
   }
 
   /**
-   * Returns the start of {@code loadId}. If it has none, this records {@code version}.
+   * Returns the start of {@code name}. If it has none, this records {@code version}.
    *
+   * @param isBase whether the attempt names {@code version} as its base
    * @param beforeWrite checks {@code version}, or is null if that is valid
    */
-  long resolveStart(String loadId, long version, boolean isDryRun, @Nullable Runnable beforeWrite) {
-    OptionalLong generated = GeneratedLoadIds.findStartVersion(loadId);
+  StartRecord resolveStart(
+      LoadName name,
+      long version,
+      boolean isBase,
+      boolean isDryRun,
+      @Nullable Runnable beforeWrite) {
+    OptionalLong generated = GeneratedLoadIds.findStartVersion(name.loadId());
     if (generated.isPresent()) {
-      return generated.getAsLong();
+      return new StartRecord(generated.getAsLong(), false, "");
     }
-    String key = StartRecord.getKey(publisher.segment, loadId);
-    byte[] content = StartRecord.encodeVersion(key, version);
+    var offered = new StartRecord(version, isBase, name.getRecordedName());
+    for (String id = name.loadId(); ; id = name.formatAlternative(id)) {
+      StartRecord record =
+          resolveRecord(StartRecord.getKey(publisher.segment, id), offered, isDryRun, beforeWrite);
+      if (name.acceptsToken(record.tokenName())) {
+        return record;
+      }
+    }
+  }
+
+  private StartRecord resolveRecord(
+      String key, StartRecord offered, boolean isDryRun, @Nullable Runnable beforeWrite) {
+    byte[] content = offered.encode(key);
     // Most load ids are new.
     if (beforeWrite == null
         && !isDryRun
         && publisher.store.tryPut(
             key, content, WriteCondition.IF_ABSENT, publisher.environment.createRetrier())) {
-      return version;
+      return offered;
     }
     return Backoff.retryConditionalWrite(
         publisher.environment,
         () -> {
-          Optional<Long> stored = readRecord(key);
+          Optional<StartRecord> stored = readRecord(key);
           if (stored.isEmpty() && !isDryRun) {
             Optional.ofNullable(beforeWrite).ifPresent(Runnable::run);
             publisher.store.put(key, content, WriteCondition.IF_ABSENT);
           }
-          return stored.orElse(version);
+          return stored.orElse(offered);
         });
   }
 
-  /** Returns whether an attempt of {@code loadId} named no base and started at {@code version}. */
-  boolean hasUnnamedBase(String loadId, long version) {
-    return GeneratedLoadIds.findStartVersion(loadId).isPresent()
-        ? GeneratedLoadIds.hasUnnamedBase(loadId, version)
-        : readRecord(StartRecord.getKey(publisher.segment, loadId)).equals(Optional.of(version));
-  }
-
   /** A corrupt record counts as version 0, with which a repeat can undo nothing. */
-  private Optional<Long> readRecord(String key) {
+  private Optional<StartRecord> readRecord(String key) {
     return MetadataReader.ignoreCorruption(() ->
-            publisher.metadata.readObject(
-                key, object -> StartRecord.decodeVersion(key, object.content())))
-        .orElse(Optional.of(0L));
+            publisher.metadata.readObject(key, object -> StartRecord.decode(key, object.content())))
+        .orElse(Optional.of(new StartRecord(0, false, "")));
   }
 }

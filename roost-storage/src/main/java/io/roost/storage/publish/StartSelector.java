@@ -1,10 +1,16 @@
 package io.roost.storage.publish;
 
+import static java.util.Objects.requireNonNull;
+
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SendTime;
+import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoredObject;
 import java.time.Duration;
@@ -12,6 +18,7 @@ import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects a load's start version: the latest one whose loads were all sent before the load arrived.
@@ -48,38 +55,88 @@ final class StartSelector {
   /**
    * Returns {@code options} with the start version of their load's first attempt.
    *
+   * @param isRemoval whether the load removes ids without a guard or an event time
    * @param pointer the result of a read that began at {@code readStartNanos} and has just ended
    */
-  LoadOptions fixStart(LoadOptions options, Pointer pointer, long readStartNanos) {
+  LoadOptions fixStart(
+      LoadOptions options, boolean isRemoval, Pointer pointer, long readStartNanos) {
     LoadOrigin origin = options.resolveOrigin(readStartNanos);
-    Long version = options.startVersion();
-    if (version == null) {
-      var query = new StartQuery(origin.arrivalNanos(), 0, Long.MAX_VALUE, false, null);
-      version = findStart(query, pointer, readStartNanos).version();
+    LoadName name = options.getLoadName();
+    if (options.namesBase()) {
+      return fixBase(options, requireNonNull(name), pointer, origin.isDryRun())
+          .withOrigin(origin.markStarted());
     }
-    if (options.loadId() != null) {
-      boolean isKnownVersion = options.startVersion() != null && version <= pointer.getVersion();
+    Long named = options.startVersion();
+    long version =
+        named == null
+            ? findStart(
+                    new StartQuery(origin.arrivalNanos(), 0, Long.MAX_VALUE, false),
+                    pointer,
+                    readStartNanos)
+                .version()
+            : named;
+    // A conflict must not be reported for a start version that can still come to exist.
+    if (named != null
+        && named > pointer.getVersion()
+        && !options.hasStartRecord()
+        && !hasWon(name)) {
+      checkVersionExists("start_version", named);
+    }
+    if (name != null) {
+      boolean dropsAdditions =
+          options.baseVersion() == null
+              && (isRemoval || (options.allowRemovals() && !pointer.policy().usesEventTime()));
+      // Base 0 conflicts with a version that has ids, so no repeat may start at that version.
+      long offered = options.baseVersion() != null && pointer.getData() != null ? 0 : version;
+      Runnable check =
+          named == null
+              ? () -> checkDefaultStart(name, offered, dropsAdditions)
+              : () -> checkVersionExists("start_version", named);
+      boolean isKnownVersion = named != null && named <= pointer.getVersion();
       long recorded =
-          resolveStart(options.loadId(), version, pointer, origin.isDryRun(), isKnownVersion);
-      version = options.startVersion() == null ? recorded : Math.min(version, recorded);
+          resolveStart(name, offered, pointer, origin.isDryRun(), isKnownVersion ? null : check);
+      version = named == null ? recorded : Math.min(version, recorded);
     }
     return options.withStartVersion(version).withOrigin(origin.markStarted());
+  }
+
+  /** Returns {@code options} with a base that does not follow the first attempt's start. */
+  private LoadOptions fixBase(LoadOptions options, LoadName name, Pointer known, boolean isDryRun) {
+    long base = requireNonNull(options.baseVersion());
+    Pointer pointer = base > known.getVersion() ? publisher.readPointer().getPointer() : known;
+    if (base > pointer.getVersion() && hasWon(name)) {
+      return options;
+    }
+    RebaseRules.checkVersionExists(pointer, "base", base);
+    StartRecord first = records.resolveStart(name, base, true, isDryRun, null);
+    // A backup may hold the start record of a version that it lacks.
+    if (first.version() > base || pointer.gaps().containsVersion(first.version())) {
+      return options;
+    }
+    // As in restoreGuard.
+    boolean isGuarded =
+        !first.isBase() && base == pointer.getVersion() && pointer.getData() != null;
+    return options
+        .withBaseVersion(isGuarded ? null : (Long) first.version())
+        .withStartVersion(first.version());
   }
 
   /** As {@link #fixStart}, for a load that a client has not sent yet. */
   StartQuery.Result answerQuery(StartQuery query, Pointer pointer, long readStartNanos) {
     StartQuery.Result found = findStart(query, pointer, readStartNanos);
-    if (query.loadId() == null || query.isAddition()) {
+    LoadName name = query.loadName();
+    if (name == null || query.isAddition()) {
       return found;
     }
-    long version = resolveStart(query.loadId(), found.version(), pointer, false, false);
+    Runnable check = () -> checkDefaultStart(name, found.version(), query.isRemoval());
+    long version = resolveStart(name, found.version(), pointer, false, check);
     return new StartQuery.Result(
         version, version <= found.version() ? found.sentNanos() : publisher.getNanoTime());
   }
 
   /**
-   * Turns the base of a repeat back into its start version. An unknown outcome reports a base, and
-   * naming it must not waive a guard that bound the first attempt.
+   * Turns the base of a generated load id's repeat back into its start version. An unknown outcome
+   * reports a base, and naming it must not waive a guard that bound the first attempt.
    */
   LoadOptions restoreGuard(LoadOptions options, Pointer pointer) {
     Long base = options.baseVersion();
@@ -88,28 +145,50 @@ final class StartSelector {
             && base == pointer.getVersion()
             && pointer.getData() != null
             && options.loadId() != null
-            && records.hasUnnamedBase(options.loadId(), base);
+            && GeneratedLoadIds.hasUnnamedBase(options.loadId(), base);
     return isRepeat ? options.withBaseVersion(null).withStartVersion(base) : options;
   }
 
-  /**
-   * Returns the recorded start of {@code loadId}.
-   *
-   * @param isKnownVersion whether the caller named {@code version}, and {@code pointer} has it
-   */
+  /** Returns the recorded start of {@code name}. See {@link StartRecords#resolveStart}. */
   private long resolveStart(
-      String loadId, long version, Pointer pointer, boolean isDryRun, boolean isKnownVersion) {
-    // A damaged pointer or a caller's mistake must not leave a wrong start behind.
-    Runnable check =
-        () ->
-            RebaseRules.checkVersionExists(
-                publisher.readPointer().getPointer(), "start_version", version);
-    long recorded = records.resolveStart(loadId, version, isDryRun, isKnownVersion ? null : check);
+      LoadName name, long version, Pointer pointer, boolean isDryRun, @Nullable Runnable check) {
+    long recorded = records.resolveStart(name, version, false, isDryRun, check).version();
     // A backup may hold the start record of a version that it lacks.
     return recorded > pointer.getVersion()
             && recorded > publisher.readPointer().getPointer().getVersion()
         ? version
         : recorded;
+  }
+
+  /**
+   * Fails unless {@code version}, which the caller did not name, may be recorded as its start.
+   * Nothing shows whether an earlier attempt failed before it reached the store, so any addition
+   * may follow that attempt.
+   */
+  private void checkDefaultStart(LoadName name, long version, boolean dropsAdditions) {
+    Pointer pointer = checkVersionExists("start_version", version);
+    if (dropsAdditions
+        && pointer.getData() != null
+        && MetadataReader.ignoreCorruption(
+                () -> publisher.links.findLatest(pointer, 0, VersionKind.ADDITION).isPresent())
+            .orElse(true)
+        && !publisher.lookUpLoad(pointer, name).hasWon()) {
+      throw new RoostException(
+          ErrorCode.PRECONDITION_REQUIRED,
+          "%s has had additions, which a late repeat of load id %s could undo. Pass the version that was current before you read the input as --start-version (start_version in a client, --allow-removals NAME@VERSION in publish-all), and keep it in repeats; or omit the load id"
+              .formatted(publisher.segment, name.loadId()));
+    }
+  }
+
+  /** A damaged pointer or a caller's mistake must not leave a wrong start behind. */
+  private Pointer checkVersionExists(String parameter, long version) {
+    Pointer pointer = publisher.readPointer().getPointer();
+    RebaseRules.checkVersionExists(pointer, parameter, version);
+    return pointer;
+  }
+
+  private boolean hasWon(@Nullable LoadName name) {
+    return publisher.lookUpLoad(publisher.readPointer().getPointer(), name).hasWon();
   }
 
   /** Returns a time by which {@code version} had committed, unless the store's clock has jumped. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roost.bitmap.SegmentObject;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.AbortFilter;
-import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.UpdateIds;
@@ -189,7 +188,9 @@ public final class UpdateBatch {
     Load load = base.createUpdate(update.options.withStartVersion(null), update.lookup, onCommit);
     try {
       // The update compares the content itself, so a reused load id fails only its own request.
-      acceptVersion(base, load.publishUpdate(update.getChange(), _ -> true));
+      VersionRecord record = load.publishUpdate(update.getChange(), _ -> true);
+      update.isOriginal = load.hasUploaded(record);
+      acceptVersion(base, record);
       return true;
     } catch (RoostException failure) {
       if (failure instanceof AttemptLostException
@@ -223,6 +224,7 @@ public final class UpdateBatch {
             }
           };
       VersionRecord record = publishCombined(base, accepted, plan.sumAccepted(), guard);
+      accepted.forEach(update -> update.isOriginal = true);
       acceptVersion(base, record);
       reportConflicts(plan, record);
     }
@@ -284,8 +286,10 @@ public final class UpdateBatch {
   private void acknowledgeUpdates(@Nullable VersionRecord record) {
     for (PendingUpdate update : listPending()) {
       VersionRecord won = repeats.getOrDefault(update.lookup.storedId(), record);
-      if (won != null && won.containsLoad(update.lookup.storedId())) {
-        update.acknowledgeVersion(won);
+      if (won != null
+          && won.containsLoad(update.lookup.storedId())
+          && (update.isOriginal || !update.lookup.isTakenIn(won))) {
+        update.result.complete(won);
       }
     }
   }
@@ -300,15 +304,16 @@ public final class UpdateBatch {
   /** A load that another attempt has committed stays pending, and becomes a repeat. */
   private void reportRefusals(Map<PendingUpdate, BatchPlan.Refusal> refusals) {
     // A generated load id has no other attempt.
-    List<AbortRecord> records =
+    List<AbortLog.Abort> aborts =
         refusals.entrySet().stream()
             .filter(refusal -> refusal.getKey().options.loadId() != null)
-            .map(refusal -> refusal.getValue().record())
+            .map(refusal ->
+                new AbortLog.Abort(refusal.getKey().lookup.name(), refusal.getValue().record()))
             .toList();
-    Map<String, LoadLookup> lookups =
-        records.isEmpty() ? Map.of() : publisher.aborts.abortLoads(records);
+    Map<LoadName, LoadLookup> lookups =
+        aborts.isEmpty() ? Map.of() : publisher.aborts.abortLoads(aborts);
     refusals.forEach((update, refusal) -> {
-      if (lookups.getOrDefault(update.lookup.loadId(), update.lookup).committed() == null) {
+      if (lookups.getOrDefault(update.lookup.name(), update.lookup).committed() == null) {
         update.result.completeExceptionally(refusal.error());
       }
     });

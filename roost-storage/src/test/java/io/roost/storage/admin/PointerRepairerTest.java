@@ -500,7 +500,10 @@ class PointerRepairerTest extends DamageFixture {
           target.publishSegment(
               "vip",
               IdSet.of(2),
-              LoadOptions.DEFAULT.withLoadId("replacement").withAllowRemovals(true));
+              LoadOptions.DEFAULT
+                  .withLoadId("replacement")
+                  .withStartVersion(target.readVersion("vip"))
+                  .withAllowRemovals(true));
           for (int id = 3; id <= 12; id++) {
             target.addIds("vip", IdSet.of(id), LoadOptions.DEFAULT.withLoadId("event-" + id));
           }

@@ -42,7 +42,10 @@ class RestoreTest extends BackupFixture {
       loads.add(target -> {
         switch (id % 5) {
           case 0 ->
-              target.publishSegment("mixed", IdSet.of(id, 1000), options.withAllowRemovals(true));
+              target.publishSegment(
+                  "mixed",
+                  IdSet.of(id, 1000),
+                  options.withStartVersion(target.readVersion("mixed")).withAllowRemovals(true));
           case 3 ->
               target.beginLoad("mixed", options).publishUpdate(IdUpdate.of(null, IdSet.of(id - 1)));
           default -> addIds(target, "mixed", id, 100 + id);

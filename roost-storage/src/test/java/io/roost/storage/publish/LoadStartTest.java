@@ -163,7 +163,7 @@ class LoadStartTest extends StorageFixture {
 
     assertThat(List.of(0, 500, 15_500, 600_000))
         .map(millis -> time.nanoTime() - millis * 1_000_000L)
-        .map(nanos -> new StartQuery(nanos, 0, Long.MAX_VALUE, false, null))
+        .map(nanos -> new StartQuery(nanos, 0, Long.MAX_VALUE, false))
         .map(query -> publisher.readStartVersion("a", query).version())
         .containsExactly(21L, 20L, 5L, 0L);
   }

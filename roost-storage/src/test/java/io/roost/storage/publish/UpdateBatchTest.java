@@ -236,7 +236,7 @@ class UpdateBatchTest extends StorageFixture {
         countHistoryReads(target ->
             assertThat(addAll(target, 2, 8189, 8190, 8700))
                 .containsExactly(2L, 4095L, 4096L, 4351L));
-    assertThat(readCount).isLessThan(40);
+    assertThat(readCount - 4).isLessThan(40); // Each repeat also reads its version's ids.
 
     flipByte("history/a/combined/0-4096", 100);
     store.delete("history/a/combined/0-256");

@@ -196,7 +196,7 @@ final class LoadEndpoints {
       String query,
       LoadOptions options,
       Function<LoadOptions, Map<String, ?>> load) {
-    LoadOptions resolved = Preconditions.resolveLoadId(request, options);
+    LoadOptions resolved = preconditions.resolveLoadId(request, options);
     Supplier<Map<String, ?>> run = () -> refusals.runLoad(request, query, resolved, load);
     return resolved.loadId() == null ? runUnidentified(run) : run.get();
   }
@@ -250,7 +250,8 @@ final class LoadEndpoints {
             request.getFlag("dry_run"),
             callerCheck,
             caller::checkConnection,
-            false));
+            false,
+            tokenName));
   }
 
   private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {

@@ -5,6 +5,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.publish.GeneratedLoadIds;
+import io.roost.storage.publish.LoadName;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import java.nio.ByteBuffer;
@@ -29,7 +30,9 @@ final class Preconditions {
   }
 
   /**
-   * Returns {@code options}, with start version 0 if the load may only create its segment.
+   * Returns {@code options}, with start version 0 if the load may only create its segment. If it
+   * may repeat the creation, only its body can tell, and {@link #resolveLoadId} completes the
+   * check.
    *
    * @param isReplacement whether the load is a replacement or a freeze
    * @throws RoostException {@code precondition_required}
@@ -57,7 +60,11 @@ final class Preconditions {
     if (base == null && !isReplacement) {
       throw createError("This load needs a start_version. " + describeVersionRequests(request));
     }
-    checkCreation(request, options);
+    Pointer pointer = publisher.readPointer(request.segment());
+    if (options.loadId() == null && mayRepeatCreation(pointer, options)) {
+      return options;
+    }
+    checkCreation(request, options, pointer);
     return options.withStartVersion(0L);
   }
 
@@ -65,11 +72,22 @@ final class Preconditions {
    * Returns {@code options} with a load id. Call it after {@link #checkLoad}, and if they have no
    * load id, after the body has been read.
    */
-  static LoadOptions resolveLoadId(SegmentRequest request, LoadOptions options) {
-    boolean hasOnlyEventTime = options.startVersion() == null && options.baseVersion() == null;
+  LoadOptions resolveLoadId(SegmentRequest request, LoadOptions options) {
+    Long base = options.baseVersion();
+    boolean hasOnlyEventTime =
+        request.getAsOf() != null && options.startVersion() == null && base == null;
     if (options.loadId() != null || request.getFlag("dry_run") || hasOnlyEventTime) {
       return options;
     }
+    if (options.startVersion() != null || (base != null && base > 0)) {
+      return deriveLoadId(request, options);
+    }
+    LoadOptions creation = deriveLoadId(request, options.withStartVersion(0L));
+    checkCreation(request, creation, publisher.readPointer(request.segment()));
+    return creation;
+  }
+
+  private static LoadOptions deriveLoadId(SegmentRequest request, LoadOptions options) {
     // The digest covers the start version, which tells the two additions of add, remove, add apart.
     ByteBuffer digest = ByteBuffer.wrap(request.digest().digest());
     String uuid = new UUID(digest.getLong(), digest.getLong()).toString();
@@ -87,13 +105,25 @@ final class Preconditions {
     return revision;
   }
 
+  /** Returns whether a request like this one, without a load id, published the first version. */
+  private boolean mayRepeatCreation(Pointer pointer, LoadOptions options) {
+    return pointer.getVersion() > 0
+        && MetadataReader.ignoreCorruption(
+                () -> metadata.readRecordOrLost(pointer, pointer.gaps().getSuccessor(0)))
+            .map(first ->
+                first.isReconstructed()
+                    || (first.source().equals(options.source())
+                        && GeneratedLoadIds.findStartVersion(first.loadId()).isPresent()))
+            .orElse(true);
+  }
+
   /** Fails before the store records start version 0 for the load id, which a retry will reuse. */
-  private void checkCreation(SegmentRequest request, LoadOptions options) {
-    Pointer pointer = publisher.readPointer(request.segment());
+  private void checkCreation(SegmentRequest request, LoadOptions options, Pointer pointer) {
+    LoadName name = options.getLoadName();
     boolean hasConflictingBase = options.baseVersion() != null && pointer.getData() != null;
     if (pointer.getVersion() > 0
         && !hasConflictingBase
-        && (options.loadId() == null || metadata.findLoad(pointer, options.loadId()).isEmpty())) {
+        && (name == null || publisher.findLoad(pointer, name).isEmpty())) {
       throw createError(
           "Segment %s already has versions, so this load needs a start_version. %s"
               .formatted(request.segment(), describeVersionRequests(request)));

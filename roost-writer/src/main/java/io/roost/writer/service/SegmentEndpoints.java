@@ -16,6 +16,7 @@ import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.LoadName;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.StartQuery;
@@ -174,7 +175,9 @@ final class SegmentEndpoints {
       throw Arguments.createError(
           "The load id has an unescaped '+', which is a space in the parameter load_id but not in a path. Write %20 if the load's URL had '+', or %2B if it had %2B");
     }
-    Optional<VersionRecord> winner = publisher.cancelLoad(request.segment(), request.resourceId());
+    Optional<VersionRecord> winner =
+        publisher.cancelLoad(
+            request.segment(), new LoadName(request.resourceId(), request.principal().getName()));
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("segment", request.segment());
     fields.put("cancelled", winner.isEmpty());
@@ -196,6 +199,7 @@ final class SegmentEndpoints {
       return fields;
     }
     long ageMillis = Math.min(parameters.getLong("age_ms", 0, Long.MAX_VALUE, 0), MAX_AGE_MILLIS);
+    String loadId = LoadOptions.DEFAULT.withLoadId(parameters.getOptional("load_id")).loadId();
     StartQuery.Result start =
         publisher.readStartVersion(
             request.segment(),
@@ -204,7 +208,8 @@ final class SegmentEndpoints {
                 parameters.getLong("min_version", 0, Long.MAX_VALUE, 0),
                 parameters.getLong("max_version", 0, Long.MAX_VALUE, Long.MAX_VALUE),
                 request.isPlainAddition(),
-                LoadOptions.DEFAULT.withLoadId(parameters.getOptional("load_id")).loadId()));
+                request.getMode().equals("remove"),
+                loadId == null ? null : new LoadName(loadId, request.principal().getName())));
     fields.put("version", start.version());
     fields.put("age_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start.sentNanos()));
     return fields;

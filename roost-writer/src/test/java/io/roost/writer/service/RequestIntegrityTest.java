@@ -101,6 +101,46 @@ class RequestIntegrityTest {
     assertThat(sendRequest(formatLoad("GET", "/policy"))).contains("\"revision\":0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, ?start_version=1, ?base=2",
+    "PUT, ?base=1, ?base=2",
+    "PUT, ?base=0, ?start_version=2&allow_removals=true",
+    "PUT, ?mode=remove&base=1, ?mode=remove&start_version=2",
+    "PUT, ?mode=add&base=1, ?mode=add",
+    "DELETE, ?base=1, ?base=2",
+    "POST, /freeze?base=1, /freeze?base=2",
+    "POST, /rollback?version=1&base=1, /rollback?version=1&start_version=1"
+  })
+  void loadIdThatGotAConflictNeverCommits(String method, String first, String second)
+      throws Exception {
+    assertThat(sendRequest(formatRequest("PUT", "?mode=add&load_id=y", "9\n"))).contains("200 OK");
+
+    assertThat(sendRequest(formatLoad(method, first + "&load_id=x"))).contains(" 409 ");
+    assertThat(sendRequest(formatLoad(method, second + "&load_id=x"))).contains(" 409 ");
+    assertThat(readVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void copyOfACreationWithAFutureStartUndoesNoDeletion() throws Exception {
+    String creation = formatLoad("PUT", "?base=0&start_version=2");
+    assertThat(sendRequest(creation)).contains(" 400 ");
+    assertThat(sendRequest(formatLoad("DELETE", "?base=1"))).contains("200 OK");
+
+    assertThat(sendRequest(creation)).contains(" 400 ");
+    assertThat(readVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void defaultStartOfARemovalIsRecordedOnlyWhileTheSegmentHasHadNoAddition() throws Exception {
+    assertThat(sendRequest(formatLoad("GET", "/version?mode=remove&load_id=x"))).contains("200 OK");
+    assertThat(sendRequest(formatLoad("PUT", "?mode=add&load_id=y"))).contains("200 OK");
+
+    assertThat(sendRequest(formatLoad("GET", "/version?mode=remove&load_id=z"))).contains(" 428 ");
+    assertThat(sendRequest(formatLoad("GET", "/version?mode=remove&load_id=x")))
+        .contains("\"version\":1");
+  }
+
   @Test
   void loadIdOfARefusedBareReplacementWorksWithAStartVersion() throws Exception {
     assertThat(sendRequest(formatLoad("PUT", "?load_id=x"))).contains(" 428 ");
@@ -109,14 +149,16 @@ class RequestIntegrityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 428", "?base=0, 428", "?mode=add&base=0, 428", "?load_id=x, 200"})
-  void copyOfACreationUndoesNoDeletion(String target, int expectedStatus) throws Exception {
+  @ValueSource(strings = {"", "?base=0", "?mode=add&base=0", "?load_id=x"})
+  void copyOfACreationGetsItsVersionAndUndoesNoDeletion(String target) throws Exception {
     String creation = formatLoad("PUT", target).replace("segments/a", "segments/b");
     assertThat(sendRequest(creation)).contains("\"version\":1");
     try (var publisher = new Publisher(backend)) {
       publisher.deleteSegment("b", LoadOptions.DEFAULT);
 
-      assertThat(sendRequest(creation)).startsWith("HTTP/1.1 " + expectedStatus);
+      assertThat(sendRequest(creation)).contains("200 OK", "\"version\":1");
+      assertThat(sendRequest(creation.replace("7\n", "8\n")))
+          .startsWith(target.contains("load_id") ? "HTTP/1.1 400" : "HTTP/1.1 428");
       assertThat(publisher.readVersion("b")).isEqualTo(2);
     }
   }

@@ -342,6 +342,40 @@ class WriterRightsTest {
         .doesNotContain(TokenNames.NOTE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bare", "token-write"})
+  void loadIdsOfOneTokenSettleNoLoadOfAnother(String token) {
+    createSegment("t.a", false);
+    String path = "/v1/segments/t.a";
+    for (String request :
+        List.of(
+            "PUT ?mode=add&load_id=x 9",
+            "DELETE /loads/y ",
+            "GET /version?load_id=z&max_version=0 ")) {
+      String[] parts = request.split(" ", -1);
+      assertThat(sendRequest("token-add", parts[0], path + parts[1], parts[2]).join().statusCode())
+          .isEqualTo(200);
+    }
+
+    assertThat(
+            sendRequest("token-add", "PUT", path + "?mode=add&load_id=y", "8").join().statusCode())
+        .isEqualTo(409);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sendRequest(token, "PUT", path + "?mode=add&load_id=x", "7").join().body())
+          .contains("\"version\":3");
+      assertThat(sendRequest(token, "PUT", path + "?mode=add&load_id=y", "8").join().body())
+          .contains("\"version\":4");
+      assertThat(
+              sendRequest(token, "PUT", path + "?mode=remove&load_id=z&start_version=4", "9")
+                  .join()
+                  .body())
+          .contains("\"version\":5");
+    }
+    assertThat(sendRequest(token, "DELETE", path + "/loads/x", "").join().body())
+        .contains("\"version\":3");
+  }
+
   private static boolean hasRights(String token, String alternatives) {
     return Stream.of(alternatives.split("\\|", -1))
         .anyMatch(rights ->
