@@ -584,7 +584,7 @@ paths:
           schema: {type: string, minLength: 1, maxLength: 256}
         - name: mode
           in: query
-          description: With add, wall clocks replace a missing proof, and nothing is recorded.
+          description: With add, wall clocks replace a missing proof, and nothing is recorded. With remove, a new load_id gets 428 if the segment has had an addition.
           schema: {enum: [replace, add, remove], default: replace}
         - name: last_seen
           in: query
@@ -831,7 +831,7 @@ components:
     load_id:
       name: load_id
       in: query
-      description: Repeating a load id that won returns its original version, unless a rollback has undone that. Any other repeat, except an addition's, keeps the first start version. The default is a digest of the request.
+      description: Repeating a load id that won returns its original version, unless a rollback has undone that. Any other repeat, except an addition's, keeps the first start version or base. Each token name has its own load ids. The default is a digest of the request.
       schema: {type: string, minLength: 1, maxLength: 256}
     expect_rows:
       name: expect_rows

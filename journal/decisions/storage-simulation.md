@@ -83,7 +83,7 @@ that omits records as f3adcc0 does; `PointerDamageTest` covers that.
 | `history/<segment>/updates/<version>-<nonce>` | The ids that an update named | Once, during the object's upload |
 | `history/<segment>/retention/first-kept-version` | The version from which those are [kept](../../docs/id-history.md#update-retention) | By CAS, before a collection deletes any |
 | `history/<segment>/ids/first-undeleted-version` | The progress of that deletion | By CAS, after it |
-| `history/<segment>/ids/first-unseen-version` | Its time starts `--expire-after` | By CAS, by the first collection that sees a version |
+| `history/<segment>/ids/first-unseen-version` | Its time starts `--expire-after`. 0.7.0 uses [`ids/expiry-mark`](../bugs/store-clock-expires-old-segment.md) instead. | By CAS, by the first collection that sees a version |
 | `history/<segment>/ids/<first>-<last>-<pages>-<seed>` | An index from ids to up to 256 versions; only a hint | By collections |
 | `history/<segment>/combined/<first>-<count>` | A block of the [index of load ids](../../docs/storage.md#combined-updates) | Again if it is missing or corrupt |
 | `history/<segment>/combined/first-version` | A marker: the segment has combined versions | Before combined versions |

@@ -26,6 +26,7 @@ final class MarkBackdater {
   void backdateNewMarks() throws InterruptedException {
     List<String> keys =
         backups.listKeys(RetentionMark.PREFIX).stream()
+            .filter(key -> RetentionMark.parseKey(key).isPresent())
             .filter(key -> !backdatedKeys.contains(key) && !hasRealTimeRetention(key))
             .toList();
     Map<String, byte[]> marks = backups.copyObjects(keys);

@@ -1,5 +1,6 @@
 package io.roost.faults.run;
 
+import io.roost.storage.metadata.RetentionMark;
 import io.roost.devstore.Fault;
 import io.roost.devstore.FaultRule;
 import io.roost.devstore.StoreSettings;
@@ -70,7 +71,7 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
    * too.
    */
   void jumpPastRetention() throws IOException, InterruptedException {
-    for (int pollCount = 1; testbed.backups.listKeys("gc/").isEmpty(); pollCount++) {
+    for (int pollCount = 1; testbed.backups.listKeys(RetentionMark.PREFIX).stream().map(RetentionMark::parseKey).allMatch(Optional::isEmpty); pollCount++) {
       if (pollCount == MAX_MARK_POLL_COUNT) {
         throw new IOException("No collector wrote a mark within " + pollCount + " polls");
       }

@@ -16,6 +16,8 @@ import io.roost.storage.metadata.LoadKeyRange;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.UpdateMarker;
 import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -120,9 +123,10 @@ final class SegmentRestorer {
 
   private void restoreHistory(SegmentCopy copy, Pack tail, Pointer pointer) {
     var hasCombinedLoads = new AtomicBoolean();
+    var keptVersion = new AtomicLong(1);
     Consumer<Pack> restorer =
         pack -> {
-          if (restoreEntries(pack.listHistoryEntries(), pointer)) {
+          if (restoreEntries(dropErasedIds(copy.segment(), pack, keptVersion), pointer)) {
             hasCombinedLoads.set(true);
           }
         };
@@ -139,6 +143,27 @@ final class SegmentRestorer {
     if (hasCombinedLoads.get()) {
       restoreLoadIndex(pointer);
     }
+  }
+
+  /**
+   * Returns the history entries of {@code pack}, without the update ids that the store had erased.
+   * Their marker is in this pack, or has raised {@code keptVersion} from a newer one.
+   */
+  private static List<Pack.Entry> dropErasedIds(String segment, Pack pack, AtomicLong keptVersion) {
+    List<Pack.Entry> entries = pack.listHistoryEntries();
+    String markerKey = UpdateMarker.FIRST_KEPT.getKey(segment);
+    entries.stream()
+        .filter(entry -> entry.key().equals(markerKey))
+        .flatMap(entry ->
+            MetadataReader.ignoreCorruption(
+                () -> UpdateMarker.decodeVersion(markerKey, entry.content()))
+                .stream())
+        .forEach(version -> keptVersion.accumulateAndGet(version, Math::max));
+    return entries.stream()
+        .filter(entry ->
+            HistoryKeyKind.of(entry.key()) != HistoryKeyKind.UPDATE_IDS
+                || UpdateIds.parseVersion(entry.key()).orElse(Long.MAX_VALUE) >= keptVersion.get())
+        .toList();
   }
 
   /** Writes {@code entries} and their load keys. Returns whether a record has combined loads. */

@@ -38,6 +38,10 @@ record Deadline(Instant wallTime, Instant storeTime, Duration duration) {
     return new Deadline(record.publishedAt().plus(age), storeTime, duration.minus(age));
   }
 
+  Instant getStoreEndTime() {
+    return storeTime.plus(duration);
+  }
+
   Deadline addDelay(Duration delay) {
     return new Deadline(wallTime, storeTime, duration.plus(delay));
   }

@@ -29,6 +29,7 @@ import io.roost.storage.store.PendingUpload;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -281,6 +282,7 @@ public final class GarbageCollector {
       if (!inventory.matchesPointer(entry)
           || listed.settingsEtagHash() == 0
           || listed.settingsEtagHash() != recorded.settingsEtagHash()
+          || hasUnknownDeadline(segment)
           || updateExpirer.isDue(segment, clock)
           || segmentExpirer.isDue(segment, clock)) {
         return Optional.empty();
@@ -410,6 +412,38 @@ public final class GarbageCollector {
       if (segmentExpirer.expireSegment(pointer, clock, isDryRun)) {
         actions.add(new CollectorAction(Kind.EXPIRE_SEGMENT, key));
       }
+      if (!isDryRun) {
+        updateDueMarks(pointer.segment());
+      }
+    }
+
+    private Optional<DueMark> findNextDueMark(String segment) {
+      return Stream.of(updateExpirer.findDeadline(segment), segmentExpirer.findDeadline(segment))
+          .flatMap(Optional::stream)
+          .map(Deadline::getStoreEndTime)
+          .min(Comparator.naturalOrder())
+          .map(time -> new DueMark(segment, time.getEpochSecond()));
+    }
+
+    /** Returns whether a deadline has passed that only another collector has seen. */
+    private boolean hasUnknownDeadline(String segment) {
+      return inventory.getDueMarks(segment).stream()
+              .anyMatch(mark -> mark.hasPassed(inventory.getStoreTime()))
+          && findNextDueMark(segment).isEmpty();
+    }
+
+    private void updateDueMarks(String segment) {
+      Instant storeTime = inventory.getStoreTime();
+      List<DueMark> listed = inventory.getDueMarks(segment);
+      DueMark next = findNextDueMark(segment).orElse(null);
+      if (next != null && listed.stream().noneMatch(mark -> mark.coversMark(next, storeTime))) {
+        retrier.run(() -> store.put(next.getKey(), new byte[0], WriteCondition.NONE));
+      }
+      // A mark in the future may be that of a collector that has read a newer pointer.
+      listed.stream()
+          .filter(mark ->
+              mark.hasPassed(storeTime) && (next == null || !mark.coversMark(next, storeTime)))
+          .forEach(mark -> retrier.run(() -> store.delete(mark.getKey())));
     }
 
     /**

@@ -77,6 +77,8 @@ final class Inventory {
   private final List<ObjectSummary> snapshots = new ArrayList<>();
   private final List<ObjectSummary> hints = new ArrayList<>();
 
+  private final Map<String, List<DueMark>> dueMarks = new HashMap<>();
+
   // A listing writes these under the lock of this.
   private final Map<String, Segment> segments = new HashMap<>();
   private final Map<ObjectSummary, ObjectKey> changeSets = new LinkedHashMap<>();
@@ -168,6 +170,10 @@ final class Inventory {
         .toList();
   }
 
+  List<DueMark> getDueMarks(String segment) {
+    return dueMarks.getOrDefault(segment, List.of());
+  }
+
   List<ObjectSummary> getSnapshots() {
     return snapshots;
   }
@@ -220,6 +226,9 @@ final class Inventory {
   }
 
   private void addMark(ObjectSummary object) {
+    DueMark.parseKey(object.key())
+        .ifPresent(
+            mark -> dueMarks.computeIfAbsent(mark.segment(), _ -> new ArrayList<>(1)).add(mark));
     RetentionMark.parseKey(object.key())
         .ifPresent(mark ->
             updateSegment(

@@ -12,6 +12,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -40,6 +41,10 @@ final class SegmentExpirer {
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store, environment.createRetrier());
+  }
+
+  Optional<Deadline> findDeadline(String segment) {
+    return Optional.ofNullable(deadlines.get(segment));
   }
 
   boolean isDue(String segment, RetentionClock clock) {

@@ -16,11 +16,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the ids of updates that are older than their segment's update retention, oldest first,
@@ -37,7 +40,7 @@ final class UpdateExpirer {
   /** A collector waits this much longer than the retention, so that it deletes in batches. */
   private static final int BATCHES_PER_RETENTION = 100;
 
-  private record Timer(Duration retention, Deadline deadline) {}
+  private record Timer(Duration retention, Deadline deadline, boolean hasIds) {}
 
   private record Version(long number, List<ObjectSummary> objects, Deadline deadline) {}
 
@@ -57,6 +60,11 @@ final class UpdateExpirer {
     this.environment = environment;
     this.retrier = environment.createRetrier();
     this.metadata = new MetadataReader(store, retrier);
+  }
+
+  /** Returns when the oldest ids of {@code segment} expire, if it is known to have any. */
+  Optional<Deadline> findDeadline(String segment) {
+    return Optional.ofNullable(timers.get(segment)).filter(Timer::hasIds).map(Timer::deadline);
   }
 
   boolean isDue(String segment, RetentionClock clock) {
@@ -81,7 +89,7 @@ final class UpdateExpirer {
       timers.remove(segment);
       return 0;
     }
-    timers.put(segment, new Timer(retention, Deadline.PASSED));
+    timers.put(segment, new Timer(retention, Deadline.PASSED, true));
     List<ObjectSummary> firstObjects = UpdateIds.listFirstObjects(store, retrier, segment);
     if (!firstObjects.isEmpty()) {
       return deleteLateUploads(segment, firstObjects, isDryRun)
@@ -92,7 +100,7 @@ final class UpdateExpirer {
       timers.remove(segment); // Most segments have no update, and need no memory here.
       return 0;
     }
-    return finishSegment(pointer, clock.createDeadline(retention), isDryRun);
+    return finishSegment(pointer, null, clock, isDryRun);
   }
 
   /**
@@ -124,7 +132,7 @@ final class UpdateExpirer {
         .distinct()
         .mapToObj(number -> UpdateIds.getPrefix(pointer.segment(), number))
         .forEach(prefix -> store.forEachObject(prefix, retrier, objects::add));
-    Deadline next = clock.createDeadline(retention);
+    Deadline next = null;
     List<ObjectSummary> expired = new ArrayList<>();
     objects.sort(Comparator.comparing(ObjectSummary::lastModified));
     for (ObjectSummary object : objects) {
@@ -141,7 +149,7 @@ final class UpdateExpirer {
       }
       deleteObjects(expired);
     }
-    return sumLengths(expired) + finishSegment(pointer, next, isDryRun);
+    return sumLengths(expired) + finishSegment(pointer, next, clock, isDryRun);
   }
 
   private long deleteExpired(
@@ -155,7 +163,7 @@ final class UpdateExpirer {
         environment.time().nanoTime() - deadlineNanos < 0;
         length = Math.min(4 * length, MAX_STEP_LENGTH)) {
       List<Version> versions = readVersions(pointer, nextVersion, length);
-      // A restored backup can have ids before keptVersion, which the store dates anew.
+      // A copy of the store can have ids before keptVersion, which the store dates anew.
       List<Version> expired =
           versions.stream()
               .takeWhile(
@@ -174,7 +182,7 @@ final class UpdateExpirer {
       if (expired.size() < length) {
         return freedBytes
             + (expired.size() < versions.size()
-                ? finishSegment(pointer, versions.get(expired.size()).deadline(), isDryRun)
+                ? finishSegment(pointer, versions.get(expired.size()).deadline(), clock, isDryRun)
                 : deleteUncommitted(pointer, clock, isDryRun, fence));
       }
     }
@@ -237,8 +245,11 @@ final class UpdateExpirer {
     return true;
   }
 
-  /** Deletes the index blocks that hold expired ids, and waits for the {@code oldest} update. */
-  private long finishSegment(Pointer pointer, Deadline oldest, boolean isDryRun) {
+  /**
+   * Deletes the index blocks that hold expired ids, and waits for the {@code oldest} ids, if any.
+   */
+  private long finishSegment(
+      Pointer pointer, @Nullable Deadline oldest, RetentionClock clock, boolean isDryRun) {
     long keptVersion = UpdateMarker.FIRST_KEPT.readVersion(metadata, pointer.segment());
     List<ObjectSummary> blocks =
         keptVersion == 1
@@ -251,8 +262,10 @@ final class UpdateExpirer {
     if (!isDryRun) {
       deleteObjects(blocks);
       Duration retention = pointer.policy().updateRetention();
-      Deadline deadline = oldest.addDelay(retention.dividedBy(BATCHES_PER_RETENTION));
-      timers.put(pointer.segment(), new Timer(retention, deadline));
+      Deadline deadline =
+          Objects.requireNonNullElse(oldest, clock.createDeadline(retention))
+              .addDelay(retention.dividedBy(BATCHES_PER_RETENTION));
+      timers.put(pointer.segment(), new Timer(retention, deadline, oldest != null));
     }
     return sumLengths(blocks);
   }

@@ -26,7 +26,7 @@ public enum UpdateMarker {
     this.keySuffix = keySuffix;
   }
 
-  private String getKey(String segment) {
+  public String getKey(String segment) {
     return VersionRecord.PREFIX + segment + "/" + keySuffix;
   }
 

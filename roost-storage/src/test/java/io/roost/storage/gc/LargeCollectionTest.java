@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.StorageFixture;
+import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.StoreException;
 import java.time.Duration;
@@ -50,6 +51,31 @@ class LargeCollectionTest extends StorageFixture {
     readCount.set(0);
     assertThat(counting.collectGarbage().problems()).isEmpty();
     assertThat(readCount).hasValue(GarbageCollector.MAX_AUDIT_COUNT);
+    assertThat(listKeys("gc/")).isEmpty();
+  }
+
+  @Test
+  void aNewCollectorReachesEveryIdleSegmentWhoseLifetimeHasEnded() {
+    IntStream.range(0, SEGMENT_COUNT)
+        .forEach(index -> publisher.publishSegment("s" + index, IdSet.of(1)));
+    for (int index = 0; index < 100; index++) {
+      Duration expireAfter = Duration.ofDays(index % 2 == 0 ? 0 : 1);
+      Duration updateRetention = Duration.ofDays(index % 2 == 0 ? 1 : 0);
+      publisher.updatePolicy(
+          "s" + index,
+          policy -> policy.withChanges(null, null, null, updateRetention, expireAfter));
+      publisher.addIds("s" + index, IdSet.of(2), LoadOptions.DEFAULT);
+    }
+    // The second collection deletes the replaced versions, after which every segment is idle.
+    runCollections(3);
+    time.sleep(Duration.ofDays(2));
+
+    assertThat(createCollector(store).collectGarbage().actions())
+        .filteredOn(action ->
+            action.kind() == CollectorAction.Kind.DELETE_UPDATE_IDS
+                || action.kind() == CollectorAction.Kind.EXPIRE_SEGMENT)
+        .hasSize(100);
+    runCollections(3);
     assertThat(listKeys("gc/")).isEmpty();
   }
 
