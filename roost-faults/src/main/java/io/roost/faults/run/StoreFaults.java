@@ -1,6 +1,5 @@
 package io.roost.faults.run;
 
-import io.roost.storage.metadata.RetentionMark;
 import io.roost.devstore.Fault;
 import io.roost.devstore.FaultRule;
 import io.roost.devstore.StoreSettings;
@@ -11,6 +10,7 @@ import io.roost.faults.model.Segment;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Trace;
 import io.roost.storage.ObjectKey;
+import io.roost.storage.metadata.RetentionMark;
 import io.roost.storage.store.ObjectSummary;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,7 +71,11 @@ record StoreFaults(Testbed testbed, QueryLoad queries, SplittableRandom random) 
    * too.
    */
   void jumpPastRetention() throws IOException, InterruptedException {
-    for (int pollCount = 1; testbed.backups.listKeys(RetentionMark.PREFIX).stream().map(RetentionMark::parseKey).allMatch(Optional::isEmpty); pollCount++) {
+    for (int pollCount = 1;
+        testbed.backups.listKeys(RetentionMark.PREFIX).stream()
+            .map(RetentionMark::parseKey)
+            .allMatch(Optional::isEmpty);
+        pollCount++) {
       if (pollCount == MAX_MARK_POLL_COUNT) {
         throw new IOException("No collector wrote a mark within " + pollCount + " polls");
       }

@@ -65,7 +65,7 @@ class BackupTest extends BackupFixture {
   }
 
   @Test
-  void aRestoreKeepsTheStartOfTheIdHistoryAndItsCollectorDeletesExpiredIdsAgain() {
+  void aRestoreKeepsTheStartOfTheIdHistoryAndOmitsExpiredIds() {
     publisher.updatePolicy("opted-out", _ -> SegmentPolicy.DEFAULT);
     collector.collectGarbage();
     createBackup();
@@ -75,8 +75,8 @@ class BackupTest extends BackupFixture {
     createBackup();
     ObjectStore restored = restoreAndVerify(location);
     addIds(new Publisher(restored, environment), "opted-out", 22);
-    // The ten restored updates, and two attempts of the new one.
-    assertThat(restored.list("history/opted-out/updates/")).hasSize(12);
+    // The one kept update, and two attempts of the new one.
+    assertThat(restored.list("history/opted-out/updates/")).hasSize(3);
 
     assertThat(createCollector(restored).collectGarbage().problems()).isEmpty();
 
