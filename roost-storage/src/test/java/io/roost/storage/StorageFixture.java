@@ -56,8 +56,9 @@ public abstract class StorageFixture {
       };
 
   protected Duration storeClockOffset = Duration.ZERO;
-  protected final ObjectStore store =
-      new InMemoryObjectStore(() -> Instant.ofEpochMilli(nowMillis.get()).plus(storeClockOffset));
+  protected final InMemoryObjectStore store =
+      new InMemoryObjectStore(() -> Instant.ofEpochMilli(nowMillis.get()).plus(storeClockOffset))
+          .enableShortPages(1);
   protected final StorageEnvironment environment =
       new StorageEnvironment(time, new Random(1), Runnable::run, Duration.ofSeconds(30));
   protected final MetadataReader metadata = new MetadataReader(store);

@@ -75,7 +75,7 @@ final class Simulation {
   /** With {@code sharesClock}, the processes know that they read one monotonic clock. */
   Simulation(long seed, boolean sharesClock) {
     this.sharesClock = sharesClock;
-    ObjectStore strictStore = new InMemoryObjectStore(this::getStoreTime);
+    ObjectStore strictStore = new InMemoryObjectStore(this::getStoreTime).enableShortPages(seed);
     store = seed % 3 == 2 ? new KeyCreatingObjectStore(strictStore) : strictStore;
     checker = new PromiseChecker(store, scheduler);
     random = new SplittableRandom(seed);

@@ -51,6 +51,10 @@ public final class InMemoryObjectStore implements ObjectStore {
     return this;
   }
 
+  public synchronized void disableShortPages() {
+    pageRandom = null;
+  }
+
   @Override
   public String getUrl() {
     return "memory://";

@@ -134,6 +134,7 @@ class CatalogTest extends StorageFixture {
 
   @Test
   void contendingPublisherAnnouncesAnotherOnesHintButNotADamagedOne() {
+    store.disableShortPages(); // A publisher reads only the first page of hints.
     String waiting = "w".repeat(SegmentNames.MAX_LENGTH);
     Publisher starved =
         new Publisher(
