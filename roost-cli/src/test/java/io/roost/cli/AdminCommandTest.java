@@ -16,8 +16,10 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -196,6 +198,27 @@ class AdminCommandTest {
         .contains("after each segment's version", "replay_from", "vip\t2\t2\t");
     runCommand(0, "verify");
     assertThat(runCommand(0, "delete vip")).containsPattern("vip\t\\d{10}000001\t");
+  }
+
+  @Test
+  void aReplayedRollbackTakesTheIdsOfItsTarget(@TempDir Path files) throws IOException {
+    Path location = files.resolve("backups");
+    Path ids = Files.writeString(files.resolve("ids.txt"), "7\n");
+    runCommand(0, "publish vip --load-id event-7 --add " + ids);
+    runCommand(0, "policy vip --expire-after 1h");
+    runCommand(0, "backup --to " + location);
+    store.list("").forEach(object -> store.delete(object.key()));
+    assertThat(runCommand(0, "restore --from " + location))
+        .contains("replay_from\texpire_after_seconds", "Z\t3600", "may have expired");
+
+    String rollback = "rollback vip 1 --base 3 --load-id undo";
+    assertThat(runCommand(1, rollback)).contains("version_expired");
+    assertThat(runCommand(2, rollback + " --ids " + ids))
+        .contains("differ from the 1 ids of vip@1");
+    runCommand(0, rollback + " --ids " + Files.writeString(files.resolve("target.txt"), "1\n"));
+
+    assertThat(runCommand(0, "publish vip --json --load-id event-7 --add " + ids))
+        .contains("\"cardinality\":2");
   }
 
   @Test

@@ -122,6 +122,72 @@ class VersionGapTest extends DamageFixture {
     assertVerifies();
   }
 
+  @Test
+  void secondRepairRecoversTheLostRecordOfTheFirst() {
+    restoreWithRecordInGap(() -> addId(publisher, 7));
+    VersionRecord repairRecord = readPointer().history().getLast();
+    long additionVersion = addId(publisher, 8).version();
+    publisher.beginLoad("vip", LoadOptions.DEFAULT).publishUpdate(IdUpdate.of(null, IdSet.of(8)));
+    var expectedGaps = readPointer().gaps();
+    Stream.of(POINTER_KEY, "settings/vip", repairRecord.getKey()).forEach(store::delete);
+
+    assertThat(repairer.repairPointer("vip", null).pointer().gaps()).isEqualTo(expectedGaps);
+
+    assertThat(addId(new Publisher(store, environment), 8).version()).isEqualTo(additionVersion);
+    assertContent("vip", 1);
+    assertVerifies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void secondRepairRevivesNoVersionWithoutAnyCopyOfThatRecord(int laterVersionCount) {
+    restoreWithRecordInGap(() -> addId(publisher, 7));
+    VersionRecord repairRecord = readPointer().history().getLast();
+    IntStream.range(0, laterVersionCount).forEach(index -> addId(publisher, 8 + index));
+    Stream.of(
+            POINTER_KEY,
+            "settings/vip",
+            repairRecord.getKey(),
+            VersionRecord.getLoadKey("vip", repairRecord.loadId()))
+        .forEach(store::delete);
+
+    repairer.repairPointer("vip", null);
+
+    assertFails(ErrorCode.VERSION_NOT_FOUND, () -> metadata.readRecord(readPointer(), 2));
+    assertThat(readPointer().getData().object().cardinality()).isEqualTo(1 + laterVersionCount);
+    assertVerifies();
+  }
+
+  @Test
+  void expectedFailureRedeliveryAfterTheRepairOfALostRecordChangesNothing() {
+    publishVersions(2);
+    addId(publisher, 7);
+    publisher.beginLoad("vip", LoadOptions.DEFAULT).publishUpdate(IdUpdate.of(null, IdSet.of(7)));
+    IntStream.range(10, 10 + Pointer.MAX_HISTORY_LENGTH).forEach(id -> addId(publisher, id));
+    store.delete(VersionRecord.getKey("vip", 2));
+    store.delete(VersionRecord.getLoadKey("vip", "load-2"));
+    long cardinality =
+        repairer.repairPointer("vip", null).pointer().getData().object().cardinality();
+
+    addId(new Publisher(store, environment), 7);
+
+    long finalCardinality = readPointer().getData().object().cardinality();
+    assertThatThrownBy(() -> assertThat(finalCardinality).isEqualTo(cardinality))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void lostRecordAfterTheRestoreOfAnIntactSegmentSkipsNoEarlierVersion() {
+    publishVersions(2);
+    long floor = restoreAndConfirm(createBackup());
+    addId(publisher, 7);
+    addId(publisher, 8);
+    Stream.of(POINTER_KEY, "settings/vip", VersionRecord.getKey("vip", floor))
+        .forEach(store::delete);
+
+    assertThat(repairer.repairPointer("vip", null).pointer().gaps().containsVersion(2)).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "3, false", "1, true"})
   void repeatOfAnInterruptedRepairSkipsTheVersionsWhoseObjectsTheCopyLacks(

@@ -17,6 +17,7 @@ import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
@@ -127,7 +128,7 @@ public final class QueryLoad {
   /** Returns the version of each operand that the freeze of {@code record} has read. */
   public static Map<String, Long> parseSourceVersions(VersionRecord record) {
     return SOURCE_VERSION
-        .matcher(record.notes().getOrDefault(SegmentLoader.SOURCE_VERSIONS_NOTE, ""))
+        .matcher(record.notes().getOrDefault(VersionKind.SOURCE_VERSIONS_NOTE, ""))
         .results()
         .collect(Collectors.toMap(match -> match.group(1), match -> Long.valueOf(match.group(2))));
   }
@@ -162,7 +163,7 @@ public final class QueryLoad {
             .flatMap(name -> publisher.findLoad(target, name))
             .filter(record ->
                 query.equals(record.notes().get(SegmentLoader.QUERY_NOTE))
-                    && record.notes().containsKey(SegmentLoader.SOURCE_VERSIONS_NOTE)
+                    && record.notes().containsKey(VersionKind.SOURCE_VERSIONS_NOTE)
                     && !record.isDeleted());
     SegmentChange change;
     if (published.isPresent()) {

@@ -6,6 +6,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Load;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentLoader {
   static final String QUERY_NOTE = "query";
-  static final String SOURCE_VERSIONS_NOTE = "source_versions";
 
   /** The version that took a request's events, and those that nothing superseded. */
   public record EventResult(VersionRecord record, Events applied) {}
@@ -367,7 +367,7 @@ public final class SegmentLoader {
           result.ids(),
           result.rowCount(),
           Map.of(QUERY_NOTE, query.expression()),
-          Map.of(SOURCE_VERSIONS_NOTE, query.sourceVersions()));
+          Map.of(VersionKind.SOURCE_VERSIONS_NOTE, query.sourceVersions()));
     }
     InputIds input = ((SegmentChange.Replace) change).source().readIds(listener);
     return new Content(input.ids(), input.rowCount(), Map.of(), Map.of());

@@ -49,12 +49,26 @@ final class RestoreCommand extends AdminCommand {
     }
     for (Restore.RestoredSegment segment : report.segments()) {
       printRow(
-          List.of("segment", "version", "cardinality", "last_load_id", "replay_from"),
+          List.of(
+              "segment",
+              "version",
+              "cardinality",
+              "last_load_id",
+              "replay_from",
+              "expire_after_seconds"),
           segment.segment(),
           segment.version(),
           segment.cardinality(),
           segment.lastLoadId(),
-          segment.replayFrom().toString());
+          segment.replayFrom().toString(),
+          segment.expireAfter().toSeconds());
+    }
+    long expiringCount =
+        report.segments().stream().filter(segment -> segment.expireAfter().isPositive()).count();
+    if (expiringCount > 0) {
+      printMessage(
+          "warning: %d segments have expire_after_seconds and may have expired since the backup; the replay must delete those"
+              .formatted(expiringCount));
     }
     report.warnings().forEach(warning -> printMessage("warning: " + warning));
     report

@@ -57,7 +57,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +210,12 @@ public final class PointerRepairer {
     }
   }
 
+  private static Optional<Long> parseGapNote(VersionRecord record) {
+    return Optional.ofNullable(record.notes().get(GAP_NOTE))
+        .filter(note -> record.isRepair() && note.matches("\\d{1,18}"))
+        .map(Long::parseLong);
+  }
+
   private final class Repair {
     private final String segment;
     private final CatalogEntry announced;
@@ -271,6 +276,10 @@ public final class PointerRepairer {
         new EvidenceWriter(store, environment)
             .recordPointer(new VerifiedPointer(verified.stored(), false, true));
       }
+      // No other record tells where its gap starts, so it gets its second copy at once.
+      verified.getPointer().history().stream()
+          .filter(record -> parseGapNote(record).isPresent())
+          .forEach(this::writeLoadKey);
       return audit.repairFaults(store, verified.getPointer(), recordListener);
     }
 
@@ -367,7 +376,9 @@ public final class PointerRepairer {
       usedVersions.add(announced.isUnknown() ? 0 : announced.version());
       listing.objects().forEach(key -> usedVersions.add(key.version()));
       damaged.history().forEach(record -> usedVersions.add(record.version()));
-      VersionGaps gaps = extendInferredGaps(settings.gaps().withInferredGaps(usedVersions));
+      VersionGaps gaps =
+          extendInferredGaps(
+              settings.gaps().withInferredGaps(usedVersions), settings.gaps(), versions);
       versions.removeIf(gaps::containsVersion);
       long archivedVersion = versions.isEmpty() ? 0 : versions.getLast();
       Map<Long, VersionRecord> archived = new TreeMap<>();
@@ -446,22 +457,33 @@ public final class PointerRepairer {
     }
 
     /** Extends inferred gaps over the records that an earlier repair skipped. */
-    private VersionGaps extendInferredGaps(VersionGaps inferred) {
+    private VersionGaps extendInferredGaps(
+        VersionGaps inferred, VersionGaps known, NavigableSet<Long> versions) {
       VersionGaps gaps = inferred;
       for (VersionGaps.Range range : inferred.ranges()) {
         long floor = range.lastVersion() + 1;
         // The numbers of an interrupted repair are lost, and precede the record with the note.
-        Optional<String> keptVersion =
-            Stream.iterate(floor, version -> version + 1)
+        Optional<VersionRecord> first =
+            versions.tailSet(floor).stream()
+                .takeWhile(version -> VersionGaps.getContiguousStart(version) == floor)
                 .map(this::findIntactRecord)
-                .filter(record -> record.filter(VersionRecord::isLost).isEmpty())
-                .findFirst()
-                .orElseThrow()
-                .filter(VersionRecord::isRepair)
-                .map(record -> record.notes().getOrDefault(GAP_NOTE, ""))
-                .filter(note -> note.matches("\\d{1,18}"));
+                .flatMap(Optional::stream)
+                .filter(record -> !record.isLost())
+                .findFirst();
+        Optional<Long> keptVersion = first.flatMap(PointerRepairer::parseGapNote);
+        boolean isFirstRecordLost =
+            first
+                .map(record ->
+                    !record.isRepair() && (record.version() > floor || record.isReconstructed()))
+                .orElse(!announced.isUnknown() && announced.version() >= floor);
         if (keptVersion.isPresent()) {
-          gaps = gaps.withFloor(Long.parseLong(keptVersion.get()), floor);
+          gaps = gaps.withFloor(keptVersion.get(), floor);
+        } else if (isFirstRecordLost
+            && !known.containsVersion(range.lastVersion())
+            && new RestoreAudit(store, environment.createRetrier())
+                .mayHaveDamaged(segment, floor)) {
+          // That record may have had the note, so no earlier number is known to be an ancestor.
+          gaps = gaps.withFloor(0, floor);
         }
       }
       return gaps;
@@ -472,9 +494,13 @@ public final class PointerRepairer {
         writeObject(record.getKey(), record.encode());
       }
       if (!record.isReconstructed()) {
-        String key = VersionRecord.getLoadKey(segment, record.loadId());
-        environment.createRetrier().run(() -> store.put(key, record.encode(), WriteCondition.NONE));
+        writeLoadKey(record);
       }
+    }
+
+    private void writeLoadKey(VersionRecord record) {
+      String key = VersionRecord.getLoadKey(segment, record.loadId());
+      environment.createRetrier().run(() -> store.put(key, record.encode(), WriteCondition.NONE));
     }
 
     /** Returns the object to publish again, or null if the latest version is a tombstone. */

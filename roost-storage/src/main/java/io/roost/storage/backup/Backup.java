@@ -145,7 +145,7 @@ public final class Backup {
   }
 
   private Report copySegments(BackupHead head, long versionFloor, SourceStore source) {
-    Instant startTime = retrier.call(store::getStoreTime);
+    Instant startTime = readStartTime();
     var kept = new KeptBackups(location, head.manifests());
     var catalog = new CatalogTable(metadata);
     var hasCatalog = new AtomicBoolean();
@@ -194,6 +194,8 @@ public final class Backup {
           }
           progress.finishedCount.incrementAndGet();
         });
+    new FreezeCopier(metadata, environment, copier)
+        .copyLaterFreezes(catalog, copies, errors.keySet());
 
     byte[] manifest =
         new Manifest(
@@ -222,6 +224,14 @@ public final class Backup {
         (int) copiedCount,
         List.copyOf(errors.values()),
         List.copyOf(warnings));
+  }
+
+  /** A replay may start early but not late, so one clock that is ahead must not decide. */
+  private Instant readStartTime() {
+    return Instant.ofEpochMilli(
+        Math.min(
+            retrier.call(store::getStoreTime).toEpochMilli(),
+            environment.time().currentTimeMillis()));
   }
 
   private static Optional<String> parseSettingsKey(String key) {

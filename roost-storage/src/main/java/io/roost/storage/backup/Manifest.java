@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * The content of one backup.
  *
- * @param startTime by the store's clock, before the first read of the segments
+ * @param startTime the earlier of the store's and the backup's clocks before it read any segment
  * @param versionFloor the store's, which rises with each restore
  * @param storeNonces the random parts of the store's ids, which a restore retires
  * @param omittedSegments those that were damaged, and that no earlier backup held

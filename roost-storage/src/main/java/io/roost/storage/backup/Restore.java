@@ -20,6 +20,7 @@ import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -58,9 +59,16 @@ public final class Restore {
    *
    * @param lastLoadId that of its latest version, or empty if it is unknown
    * @param replayFrom it holds every load that was acknowledged before this time
+   * @param expireAfter the idle time after which the original's collector deleted it, or 0 for
+   *     never
    */
   public record RestoredSegment(
-      String segment, long version, long cardinality, String lastLoadId, Instant replayFrom) {}
+      String segment,
+      long version,
+      long cardinality,
+      String lastLoadId,
+      Instant replayFrom,
+      Duration expireAfter) {}
 
   /**
    * A finished restore.
@@ -292,6 +300,7 @@ public final class Restore {
         copy.version(),
         latest.map(VersionRecord::getCardinality).orElse(0L),
         latest.map(VersionRecord::loadId).orElse(""),
-        copy.completeUntil());
+        copy.completeUntil(),
+        pointer.policy().expiresSegment() ? pointer.policy().expireAfter() : Duration.ZERO);
   }
 }

@@ -36,6 +36,9 @@ public enum VersionKind {
   /** A rollback with this note has applied again all updates after the version that it names. */
   public static final String REAPPLIED_NOTE = "roost.reapplied_after";
 
+  /** The version of each operand that a freeze has read. */
+  public static final String SOURCE_VERSIONS_NOTE = "source_versions";
+
   private static final Pattern UPDATE_SUMMARY = Pattern.compile("([+-]\\d+:\\p{XDigit}{8} ?){1,2}");
   private static final Pattern VERSION = Pattern.compile("0|[1-9]\\d{0,17}");
 

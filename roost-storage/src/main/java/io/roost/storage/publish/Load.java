@@ -2,6 +2,7 @@ package io.roost.storage.publish;
 
 import io.roost.bitmap.IdSet;
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
@@ -26,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -461,10 +463,46 @@ public final class Load {
    * @param beforeDownload may reserve memory for that version's object
    */
   public VersionRecord publishRollback(long version, Consumer<SegmentVersion> beforeDownload) {
+    return publishCopy(
+        version,
+        "rollback " + version,
+        data -> {
+          beforeDownload.accept(data);
+          return loader.loadObject(data);
+        });
+  }
+
+  /**
+   * As above, for a version whose object is gone, as after a restore. Unlike a replacement with the
+   * same ids, it undoes the later loads, so that a repeat of an addition applies again.
+   *
+   * @param versionIds the ids of {@code version}; others fail with {@code invalid_argument}
+   */
+  public VersionRecord publishRollback(long version, SegmentObject versionIds) {
+    // Another request than the above, whose version_expired is final.
+    return publishCopy(
+        version,
+        "rollback " + version + " with ids",
+        data -> {
+          if (!versionIds.getDescriptor().equals(data.object())) {
+            throw Arguments.createError(
+                "the %d ids of the input differ from the %d ids of %s@%d"
+                    .formatted(
+                        versionIds.getCardinality(),
+                        data.object().cardinality(),
+                        getSegment(),
+                        version));
+          }
+          return versionIds;
+        });
+  }
+
+  private VersionRecord publishCopy(
+      long version, String request, Function<SegmentVersion, SegmentObject> objectReader) {
     if (getPointer().getVersion() == 0) {
       throw MetadataReader.createNotFoundError(getSegment());
     }
-    Supplier<String> content = () -> "rollback " + version;
+    Supplier<String> content = () -> request;
     if (version > getPointer().getVersion() && !isRepeated()) {
       runGuard(content, () -> metadata.readRecord(getPointer(), version));
     }
@@ -487,10 +525,9 @@ public final class Load {
     transaction.getLookup().checkNotUndone();
     long seenVersion = Math.max(startVersion, version);
     IdUpdate laterUpdates = rules.readUpdates(getPointer(), seenVersion);
-    beforeDownload.accept(data);
     UpdatedSet ids;
     try {
-      ids = new UpdatedSet(loader.loadObject(data), laterUpdates);
+      ids = new UpdatedSet(objectReader.apply(data), laterUpdates);
     } catch (RoostException error) {
       refuseLoad(content, error); // Another attempt may have read the object before it expired.
       return repeatVersion(isCopy);

@@ -50,7 +50,7 @@ public record LoadOptions(
           VersionKind.ROLLBACK_NOTE,
           "allow_empty",
           "override_policy",
-          "source_versions");
+          VersionKind.SOURCE_VERSIONS_NOTE);
 
   public static final LoadOptions DEFAULT =
       new LoadOptions(null, null, null, "", Map.of(), false, false, false, null);
