@@ -38,6 +38,8 @@ final class Coverage {
     SUPERSEDED_EVENT,
     LATE_EXPORT,
     TIMED_REPEAT,
+    DATED_FREEZE_REPEAT,
+    UNDATED_ID_KEPT,
     LATEST_CHECK
   }
 

@@ -20,49 +20,93 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Checks the segment with event time. The history says which loads a version holds, and only their
+ * Checks a segment with event time. The history says which loads a version holds, and only their
  * times decide its ids.
  */
 final class EventTimeChecker {
   private static final Comparator<Change> PRECEDENCE =
       Comparator.comparingLong(Change::epochSecond).thenComparing(Change::isAddition);
 
+  private final String segment;
+  private final Set<Long> undatedIds;
+  private final Map<Long, Set<Long>> operandIdsByVersion;
   private final Coverage coverage;
   private final Report report;
-  private final Map<Long, Set<Long>> idsByVersion = new HashMap<>(Map.of(1L, Set.of()));
+  private final Map<Long, Set<Long>> idsByVersion = new HashMap<>();
+  private final Map<Long, Long> operandVersions = new HashMap<>();
   private final Map<Long, List<String>> loadNamesByVersion = new TreeMap<>();
   private final Set<Event.IdEntry> expectedEntries = new HashSet<>();
 
-  EventTimeChecker(Coverage coverage, Report report) {
+  private EventTimeChecker(
+      String segment,
+      Set<Long> undatedIds,
+      Map<Long, Set<Long>> operandIdsByVersion,
+      Coverage coverage,
+      Report report) {
+    this.segment = segment;
+    this.undatedIds = undatedIds;
+    this.operandIdsByVersion = operandIdsByVersion;
+    idsByVersion.put(1L, undatedIds);
     this.coverage = coverage;
     this.report = report;
   }
 
-  void checkSegment(Trace trace, FaultTimeline faults) throws IOException {
-    List<Event.TimedCall> calls = trace.readEvents(Event.TimedCall.class);
+  static void checkSegments(Trace trace, FaultTimeline faults, Coverage coverage, Report report)
+      throws IOException {
+    var operand = new EventTimeChecker(TimedLoad.SEGMENT, Set.of(), Map.of(), coverage, report);
+    operand.checkSegment(trace, faults);
+    new EventTimeChecker(
+            TimedLoad.ADOPTED_SEGMENT,
+            TimedLoad.UNDATED_IDS,
+            operand.idsByVersion,
+            coverage,
+            report)
+        .checkSegment(trace, faults);
+  }
+
+  private void checkSegment(Trace trace, FaultTimeline faults) throws IOException {
+    List<Event.TimedCall> calls =
+        trace.readEvents(Event.TimedCall.class).stream()
+            .filter(call -> call.load().segment().equals(segment))
+            .toList();
     if (calls.isEmpty()) {
       return;
     }
     trace.readEvents(Event.TimedVersion.class).stream()
-        .filter(version -> version.version() > 1)
-        .forEach(version -> loadNamesByVersion.put(version.version(), version.loadNames()));
+        .filter(version -> version.segment().equals(segment) && version.version() > 1)
+        .forEach(version -> {
+          loadNamesByVersion.put(version.version(), version.loadNames());
+          operandVersions.put(version.version(), version.operandVersion());
+        });
     computeVersions(calls);
     calls.forEach(call -> checkCall(call, faults));
+    Set<String> acknowledgedNames = new HashSet<>();
+    calls.stream()
+        .filter(call ->
+            call.load().kind() == TimedLoad.Kind.FREEZE
+                && call.exchange().getOutcome() == Outcome.SUCCESS)
+        .forEach(call ->
+            coverage.countCase(
+                Case.DATED_FREEZE_REPEAT, !acknowledgedNames.add(call.load().name())));
     trace.readEvents(Event.UpdateRead.class).stream()
-        .filter(read -> read.segment().equals(TimedLoad.SEGMENT))
+        .filter(read -> read.segment().equals(segment))
         .filter(
             read -> read.outcome() != Outcome.VERSION_EXPIRED || !hasVersion(read.version() + 1))
         .forEach(this::checkRead);
     checkIdHistory(trace.readEvents(Event.IdEntry.class));
-    List<Event.LatestCheck> checks = trace.readEvents(Event.LatestCheck.class);
+    List<Event.LatestCheck> checks =
+        trace.readEvents(Event.LatestCheck.class).stream()
+            .filter(check -> check.read().segment().equals(segment))
+            .toList();
     checks.forEach(check -> checkLatest(check, calls));
-    report.addMeasurement("Event-time versions", idsByVersion.size());
+    report.addMeasurement("Versions of " + segment, idsByVersion.size());
     report.addMeasurement(
-        "Event-time calls",
+        "Calls to " + segment,
         TraceChecker.countByKey(
             calls, call -> call.load().kind() + " " + call.exchange().getOutcome()));
     report.addMeasurement(
-        "Checks with @latest", TraceChecker.countByKey(checks, check -> check.read().outcome()));
+        "Checks of " + segment + "@latest",
+        TraceChecker.countByKey(checks, check -> check.read().outcome()));
   }
 
   private boolean hasVersion(long version) {
@@ -73,6 +117,7 @@ final class EventTimeChecker {
     Map<String, TimedLoad> loadByName = new HashMap<>();
     calls.forEach(call -> loadByName.put(call.load().name(), call.load()));
     Map<Long, Change> winnerById = new HashMap<>();
+    undatedIds.forEach(id -> winnerById.put(id, new Change(id, true, Long.MAX_VALUE)));
     Set<String> committedNames = new HashSet<>();
     loadNamesByVersion.forEach((version, names) -> {
       for (String name : names) {
@@ -84,15 +129,22 @@ final class EventTimeChecker {
         addExpectedEntries(version, load);
         boolean isRepeat = !committedNames.add(name);
         coverage.countCase(Case.TIMED_REPEAT, isRepeat);
-        for (Change change : load.changes()) {
+        if (isRepeat && load.kind() == TimedLoad.Kind.FREEZE) {
+          report.addViolation(Promise.P16, "a freeze was evaluated twice", load);
+        }
+        for (Change change : resolveChanges(load, version)) {
+          coverage.countCase(
+              Case.UNDATED_ID_KEPT, !change.isAddition() && undatedIds.contains(change.id()));
           Change winner =
               winnerById.merge(
                   change.id(),
                   change,
                   (old, next) -> PRECEDENCE.compare(old, next) > 0 ? old : next);
           coverage.countCase(
-              load.kind() == TimedLoad.Kind.EXPORT ? Case.LATE_EXPORT : Case.SUPERSEDED_EVENT,
-              !isRepeat && winner.epochSecond() > change.epochSecond());
+              load.kind().isReplacement() ? Case.LATE_EXPORT : Case.SUPERSEDED_EVENT,
+              !isRepeat
+                  && !undatedIds.contains(change.id())
+                  && winner.epochSecond() > change.epochSecond());
         }
       }
       idsByVersion.put(
@@ -104,6 +156,20 @@ final class EventTimeChecker {
     });
   }
 
+  private List<Change> resolveChanges(TimedLoad load, long version) {
+    if (load.kind() != TimedLoad.Kind.FREEZE) {
+      return load.changes();
+    }
+    Set<Long> ids = operandIdsByVersion.get(operandVersions.get(version));
+    if (ids == null) {
+      report.addViolation(Promise.P16, "a freeze read an unknown version", load);
+      return List.of();
+    }
+    return load.changes().stream()
+        .map(change -> new Change(change.id(), ids.contains(change.id()), change.epochSecond()))
+        .toList();
+  }
+
   /** Each event of the id is an entry, also within one request. */
   private void addExpectedEntries(long version, TimedLoad load) {
     for (Change change : load.changes()) {
@@ -111,9 +177,10 @@ final class EventTimeChecker {
         String action = change.isAddition() ? "add" : "remove";
         expectedEntries.add(
             new Event.IdEntry(
+                segment,
                 version,
                 load.name(),
-                load.kind() == TimedLoad.Kind.EXPORT ? "replace" : action,
+                load.kind().isReplacement() ? "replace" : action,
                 Instant.ofEpochSecond(change.epochSecond()).toString()));
       }
     }
@@ -121,12 +188,14 @@ final class EventTimeChecker {
 
   private void checkIdHistory(List<Event.IdEntry> entries) {
     Set<Event.IdEntry> actualEntries =
-        entries.stream().filter(entry -> entry.version() > 1).collect(Collectors.toSet());
+        entries.stream()
+            .filter(entry -> entry.segment().equals(segment) && entry.version() > 1)
+            .collect(Collectors.toSet());
     Stream.concat(actualEntries.stream(), expectedEntries.stream())
         .filter(entry -> actualEntries.contains(entry) != expectedEntries.contains(entry))
         .forEach(entry ->
             report.addViolation(Promise.P16, "history of an id differs from its loads", entry));
-    report.addMeasurement("Entries in the history of an id", actualEntries.size());
+    report.addMeasurement("Entries in the history of an id of " + segment, actualEntries.size());
   }
 
   private void checkCall(Event.TimedCall call, FaultTimeline faults) {

@@ -76,7 +76,7 @@ public final class TraceChecker {
     Map<String, UpdateHistory> updateHistories =
         UpdateChecker.checkUpdates(trace, faults, coverage, report);
     new BackupChecker(histories, updateHistories, faults, coverage, report).checkBackups(trace);
-    new EventTimeChecker(coverage, report).checkSegment(trace, faults);
+    EventTimeChecker.checkSegments(trace, faults, coverage, report);
     // Not every scenario has this workload.
     if (!updateHistories.isEmpty()) {
       UpdateChecker.reportMeasurements(trace, report);

@@ -135,9 +135,7 @@ public final class Publishers {
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
       arguments.add("--base=" + load.baseVersion());
     } else if (load.kind() == Event.LoadKind.QUERY) {
-      // Every attempt gets the start that the first one has recorded.
-      LoadOptions started = library.startLoad(name, LoadOptions.DEFAULT.withLoadId(load.loadId()));
-      arguments.addAll(List.of("--allow-removals", "--start-version=" + started.startVersion()));
+      arguments.add("--allow-removals");
     }
     return commands.runCommand(arguments, killDelay);
   }

@@ -11,6 +11,7 @@ import io.roost.faults.load.QueryGenerator;
 import io.roost.faults.load.QueryLoad;
 import io.roost.faults.load.TaskGroup;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.TimedLoad;
 import io.roost.faults.trace.Trace;
 import io.roost.faults.trace.TraceWriter;
 import io.roost.faults.update.EventTimeLoad;
@@ -191,10 +192,14 @@ public final class FaultRun {
           new UpdateClients(python, testbed.writers, balancer, testbed.commands, testbed.trace);
       var updates = new UpdateLoad(clients, updateRandom);
       var indexFaults = new LoadIndexFaults(testbed, updateRandom);
-      var events = new EventTimeLoad(clients, settings.seed() + 6);
+      var events = new EventTimeLoad(clients, TimedLoad.SEGMENT, settings.seed() + 6);
+      var adoptedEvents =
+          new EventTimeLoad(clients, TimedLoad.ADOPTED_SEGMENT, settings.seed() + 106);
       try (events;
+          adoptedEvents;
           var eventTasks = new TaskGroup()) {
-        events.startLoads(eventTasks);
+        events.startLoads(eventTasks, 3);
+        adoptedEvents.startLoads(eventTasks, 1);
         try (var updateTasks = new TaskGroup()) {
           updates.startUpdates(updateTasks);
           indexFaults.startDamaging(updateTasks);
@@ -205,11 +210,14 @@ public final class FaultRun {
         try (var finalTasks = new TaskGroup()) {
           finalTasks.startTask("last-backup", backups::runLastBackup);
           finalTasks.startTask("last-events", events::sendDirectedLoads);
+          finalTasks.startTask("last-adopted-events", adoptedEvents::sendDirectedLoads);
           updates.finishUpdates(indexFaults::deleteFirstIndex);
         }
       } finally {
         // Without the histories, a crash would make every acknowledgement look lost.
         updates.recordFinalState();
+        // A stalled freeze may still commit, so its operand's history is read last.
+        adoptedEvents.recordHistory();
         events.recordHistory();
       }
     }

@@ -153,11 +153,13 @@ public sealed interface Event {
   /** One request for a load of the segment with event time. */
   record TimedCall(TimedLoad load, Exchange exchange) implements Event {}
 
-  /** An entry of that segment's history at the end of the run. */
-  record TimedVersion(long version, List<String> loadNames) implements Event {}
+  /** An entry of such a segment's history at the end of the run. Only a freeze has an operand. */
+  record TimedVersion(String segment, long version, List<String> loadNames, long operandVersion)
+      implements Event {}
 
   /** An entry of the history of {@link TimedLoad#AUDITED_ID}. {@code asOf} is in RFC 3339. */
-  record IdEntry(long version, String loadName, String action, String asOf) implements Event {}
+  record IdEntry(String segment, long version, String loadName, String action, String asOf)
+      implements Event {}
 
   /** A check of all its ids with {@code @latest}. */
   record LatestCheck(long startMicros, UpdateRead read) implements Event {}

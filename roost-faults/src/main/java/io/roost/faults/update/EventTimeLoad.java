@@ -30,9 +30,9 @@ import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sends late and repeated events, updates and exports to one segment with event time. After each
- * acknowledgement it checks every id with {@code @latest}. No other query may name that version
- * first, since that would make the readers switch.
+ * Sends late and repeated events, updates, exports and freezes to one segment with event time.
+ * After each acknowledgement it checks every id with {@code @latest}. No other query may name that
+ * version first, since that would make the readers switch.
  */
 public final class EventTimeLoad implements AutoCloseable {
   /** Few enough that most events meet a later one, and on both sides of 2^31. */
@@ -43,13 +43,17 @@ public final class EventTimeLoad implements AutoCloseable {
 
   private static final List<Kind> KINDS =
       List.of(Kind.EVENTS, Kind.EVENTS, Kind.EVENTS, Kind.ADD, Kind.REMOVE, Kind.EXPORT);
-  private static final String EXPRESSION = TimedLoad.SEGMENT + "@latest";
+
   private static final Duration LOAD_INTERVAL = Duration.ofMillis(200);
 
   /** Outlasts most faults of the store, so that loads are also acknowledged during them. */
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int CALLER_COUNT = 3;
+  /** One of this many new loads of the adopted segment is a freeze. */
+  private static final int FREEZE_PERIOD = 4;
+
+  private final String segment;
+  private final boolean isAdopted;
 
   private final UpdateClients clients;
   private final SegmentRecorder recorder;
@@ -59,33 +63,40 @@ public final class EventTimeLoad implements AutoCloseable {
   private final List<TimedLoad> sentLoads = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadCount = new AtomicInteger();
 
-  public EventTimeLoad(UpdateClients clients, long seed) {
+  public EventTimeLoad(UpdateClients clients, String segment, long seed) {
+    this.segment = segment;
+    isAdopted = segment.equals(TimedLoad.ADOPTED_SEGMENT);
     this.clients = clients;
-    recorder = new SegmentRecorder(TimedLoad.SEGMENT, clients);
+    recorder = new SegmentRecorder(segment, clients);
     random = new Random(seed);
     readers = clients.commands().cluster().getReaders();
     javaClient = ClusterAccess.configureClient(readers).setLastSeenVersions(false).connect();
   }
 
-  /** Starts from an empty version, so that every removal counts. Call it before any fault. */
-  public void startLoads(TaskGroup tasks) throws IOException, InterruptedException {
+  /** Creates the segment first. Call it before any fault. */
+  public void startLoads(TaskGroup tasks, int callerCount)
+      throws IOException, InterruptedException {
+    String undatedIds =
+        isAdopted
+            ? TimedLoad.UNDATED_IDS.stream().map(id -> id + "\n").collect(Collectors.joining())
+            : "";
     for (WriteRequest request :
         List.of(
-            createRequest("PUT", "?format=text&allow_empty=true&base=0&load_id=first", ""),
+            createRequest("PUT", "?format=text&allow_empty=true&base=0&load_id=first", undatedIds),
             createRequest("PATCH", "/policy?revision=0&event_time=true", ""))) {
       Exchange exchange = callWriter(request, HttpCalls.TIMEOUT);
       if (exchange.getOutcome() != Outcome.SUCCESS) {
         throw new IOException(request + " failed: " + exchange);
       }
     }
-    for (int index = 0; index < CALLER_COUNT; index++) {
+    for (int index = 0; index < callerCount; index++) {
       tasks.startLoop("event-time", LOAD_INTERVAL, () -> sendLoad(chooseLoad()));
     }
     tasks.startLoop("event-time-reads", LOAD_INTERVAL, recorder::readAcknowledgedVersions);
     tasks.startLoop(
         "event-time-copies",
         Duration.ofSeconds(10),
-        () -> clients.balancer().releaseCopies(TimedLoad.SEGMENT));
+        () -> clients.balancer().releaseCopies(segment));
   }
 
   /** Sends loads in reverse order of their times, so that a short run reaches every case. */
@@ -100,18 +111,32 @@ public final class EventTimeLoad implements AutoCloseable {
             late)) {
       callAndCheck(load, () -> callWriter(createRequest(load, false), HttpCalls.TIMEOUT));
     }
+    if (isAdopted) {
+      TimedLoad freeze = createLoad(Kind.FREEZE, second);
+      for (int copy = 0; copy < 2; copy++) {
+        callAndCheck(freeze, () -> callWriter(createRequest(freeze, false), HttpCalls.TIMEOUT));
+      }
+    }
   }
 
   public void recordHistory() throws IOException, InterruptedException {
     recorder.recordHistory(entry ->
         new Event.TimedVersion(
+            segment,
             entry.required("version").longValue(),
-            List.of(entry.required("source").asString().split(" ", -1))));
+            List.of(entry.required("source").asString().split(" ", -1)),
+            Long.parseLong(
+                entry
+                    .required("notes")
+                    .path("source_versions")
+                    .asString("0")
+                    .replaceFirst(".*@", ""))));
     for (JsonNode entry : recorder.fetchHistory("&id=" + TimedLoad.AUDITED_ID)) {
       clients
           .trace()
           .writeEvent(
               new Event.IdEntry(
+                  segment,
                   entry.required("version").longValue(),
                   entry.required("source").asString(),
                   entry.required("action").asString(),
@@ -123,7 +148,10 @@ public final class EventTimeLoad implements AutoCloseable {
     if (!sentLoads.isEmpty() && random.nextInt(4) == 0) {
       return sentLoads.get(random.nextInt(sentLoads.size()));
     }
-    Kind kind = KINDS.get(random.nextInt(KINDS.size()));
+    Kind kind =
+        isAdopted && random.nextInt(FREEZE_PERIOD) == 0
+            ? Kind.FREEZE
+            : KINDS.get(random.nextInt(KINDS.size()));
     TimedLoad load = createLoad(kind, chooseSecond());
     sentLoads.add(load);
     return load;
@@ -139,7 +167,7 @@ public final class EventTimeLoad implements AutoCloseable {
     return createLoad(
         kind,
         second,
-        index -> kind == Kind.EXPORT || index == firstIndex || random.nextInt(4) == 0);
+        index -> kind.isReplacement() || index == firstIndex || random.nextInt(4) == 0);
   }
 
   private TimedLoad createLoad(Kind kind, long second, IntPredicate idFilter) {
@@ -149,14 +177,17 @@ public final class EventTimeLoad implements AutoCloseable {
             .mapToObj(index ->
                 switch (kind) {
                   case ADD, REMOVE -> new Change(IDS[index], kind == Kind.ADD, second);
-                  case EXPORT -> new Change(IDS[index], random.nextBoolean(), second);
+                  case EXPORT, FREEZE -> new Change(IDS[index], random.nextBoolean(), second);
                   // One request may name an id several times.
                   case EVENTS ->
                       new Change(
                           IDS[random.nextInt(IDS.length)], random.nextBoolean(), chooseSecond());
                 })
             .toList();
-    return new TimedLoad("timed-" + loadCount.getAndIncrement(), kind, changes);
+    int index = loadCount.getAndIncrement();
+    // Freezes of one query and time are one load.
+    return new TimedLoad(
+        segment, kind == Kind.FREEZE ? "freeze-" + second : "timed-" + index, kind, changes);
   }
 
   private void sendLoad(TimedLoad load) throws IOException, InterruptedException {
@@ -198,11 +229,11 @@ public final class EventTimeLoad implements AutoCloseable {
   private void checkWithJava() {
     long startMicros = clients.trace().getTimeMicros();
     try {
-      var result = javaClient.containsEach(EXPRESSION, IDS);
+      var result = javaClient.containsEach(segment + "@latest", IDS);
       recordCheck(
           startMicros,
           Outcome.SUCCESS,
-          result.getVersion(TimedLoad.SEGMENT),
+          result.getVersion(segment),
           index -> result.getValue()[index]);
     } catch (RoostException failure) {
       recordCheck(startMicros, Outcome.parseCode(failure.getCode().name()), 0, _ -> false);
@@ -211,7 +242,8 @@ public final class EventTimeLoad implements AutoCloseable {
 
   private void checkOverHttp() throws InterruptedException {
     long startMicros = clients.trace().getTimeMicros();
-    String request = "{\"q\": \"%s\", \"ids\": %s}".formatted(EXPRESSION, Arrays.toString(IDS));
+    String request =
+        "{\"q\": \"%s\", \"ids\": %s}".formatted(segment + "@latest", Arrays.toString(IDS));
     try {
       JsonNode body =
           HttpCalls.parseBody(
@@ -222,7 +254,7 @@ public final class EventTimeLoad implements AutoCloseable {
       recordCheck(
           startMicros,
           Outcome.parseCode(body.path("code").asString("success")),
-          body.path("versions").path(TimedLoad.SEGMENT).asLong(0),
+          body.path("versions").path(segment).asLong(0),
           index -> body.path("members").path(index).asBoolean(false));
     } catch (IOException _) {
       // The reader is down. The other queries check that this has a cause.
@@ -235,12 +267,24 @@ public final class EventTimeLoad implements AutoCloseable {
             .filter(isMember)
             .mapToObj(index -> IDS[index])
             .collect(Collectors.toSet());
-    var read = new Event.UpdateRead(TimedLoad.SEGMENT, version, outcome, ids);
+    var read = new Event.UpdateRead(segment, version, outcome, ids);
     clients.trace().writeEvent(new Event.LatestCheck(startMicros, read));
   }
 
-  /** A repeat without a load id commits again. */
-  private static WriteRequest createRequest(TimedLoad load, boolean sendsLoadId) {
+  /** A repeat without a load id commits again, except a freeze's. */
+  private WriteRequest createRequest(TimedLoad load, boolean sendsLoadId) {
+    long second = load.changes().getFirst().epochSecond();
+    if (load.kind() == Kind.FREEZE) {
+      // All copies of a freeze either have its load id or lack it.
+      return createRequest(
+          "POST",
+          "/freeze?allow_empty=true&allow_removals=true&source=%s&as_of=%s%s"
+              .formatted(
+                  load.name(),
+                  Instant.ofEpochSecond(second),
+                  second % 2 == 0 ? "&load_id=" + load.name() : ""),
+          "{\"q\": \"%s\"}".formatted(TimedLoad.SEGMENT));
+    }
     if (load.kind() == Kind.EVENTS) {
       String events =
           load.changes().stream()
@@ -258,7 +302,7 @@ public final class EventTimeLoad implements AutoCloseable {
         "?format=text&allow_empty=true&source=%s&as_of=%s&%s%s"
             .formatted(
                 load.name(),
-                Instant.ofEpochSecond(load.changes().getFirst().epochSecond()),
+                Instant.ofEpochSecond(second),
                 load.kind() == Kind.EXPORT
                     ? "allow_removals=true"
                     : "mode=" + load.kind().name().toLowerCase(Locale.ROOT),
@@ -269,13 +313,9 @@ public final class EventTimeLoad implements AutoCloseable {
             .collect(Collectors.joining()));
   }
 
-  private static WriteRequest createRequest(String method, String suffix, String body) {
+  private WriteRequest createRequest(String method, String suffix, String body) {
     return new WriteRequest(
-        "",
-        method,
-        WriteRequest.PATH_PREFIX + TimedLoad.SEGMENT + suffix,
-        body,
-        RetryingBalancer.Fault.NONE);
+        "", method, WriteRequest.PATH_PREFIX + segment + suffix, body, RetryingBalancer.Fault.NONE);
   }
 
   @Override

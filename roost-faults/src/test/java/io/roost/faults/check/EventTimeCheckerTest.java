@@ -5,6 +5,7 @@ import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.TimedLoad;
 import io.roost.faults.trace.TimedLoad.Change;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +37,9 @@ class EventTimeCheckerTest extends UpdateTraceFixture {
 
   @Test
   void rejectsAnAcknowledgementOfAnotherVersion() throws IOException {
-    var load = new TimedLoad("lost", TimedLoad.Kind.EVENTS, List.of(new Change(8, true, 1)));
+    var load =
+        new TimedLoad(
+            TimedLoad.SEGMENT, "lost", TimedLoad.Kind.EVENTS, List.of(new Change(8, true, 1)));
     writer.writeEvent(new Event.TimedCall(load, createExchange(WRITER, 0, Outcome.SUCCESS, 2)));
     assertViolation("P16 acknowledged version lacks its load");
   }
@@ -57,15 +60,53 @@ class EventTimeCheckerTest extends UpdateTraceFixture {
   void rejectsAHistoryOfAnIdThatLacksASupersededEvent() throws IOException {
     publishChange(3, new Change(TimedLoad.AUDITED_ID, true, 2));
     publishChange(4, new Change(TimedLoad.AUDITED_ID, false, 1));
-    writer.writeEvent(new Event.IdEntry(3, "load-3", "add", "1970-01-01T00:00:02Z"));
+    writer.writeEvent(
+        new Event.IdEntry(TimedLoad.SEGMENT, 3, "load-3", "add", "1970-01-01T00:00:02Z"));
     assertViolation("P16 history of an id differs from its loads: 1");
   }
 
-  private void publishChange(long version, Change change) {
-    var load = new TimedLoad("load-" + version, TimedLoad.Kind.EVENTS, List.of(change));
+  @Test
+  void acceptsAFreezeThatKeepsTheUndatedIds() throws IOException {
+    publishFreeze(2);
+    Set<Long> ids = new HashSet<>(TimedLoad.UNDATED_IDS);
+    ids.add(7L);
+    writer.writeEvent(new Event.UpdateRead(TimedLoad.ADOPTED_SEGMENT, 2, Outcome.SUCCESS, ids));
+    assertViolation(null);
+  }
+
+  @Test
+  void rejectsAFreezeThatDropsAnUndatedId() throws IOException {
+    publishFreeze(2);
+    writer.writeEvent(
+        new Event.UpdateRead(TimedLoad.ADOPTED_SEGMENT, 2, Outcome.SUCCESS, Set.of(7L)));
+    assertViolation("P16 ids differ");
+  }
+
+  @Test
+  void rejectsASecondVersionOfAFreeze() throws IOException {
+    publishFreeze(2);
+    publishFreeze(3);
+    assertViolation("P16 a freeze was evaluated twice");
+  }
+
+  private void publishFreeze(long version) {
+    var load =
+        new TimedLoad(
+            TimedLoad.ADOPTED_SEGMENT,
+            "freeze",
+            TimedLoad.Kind.FREEZE,
+            List.of(new Change(0, false, 1), new Change(7, false, 1)));
     writer.writeEvent(
         new Event.TimedCall(load, createExchange(WRITER, 500 * version, Outcome.SUCCESS, version)));
-    writer.writeEvent(new Event.TimedVersion(version, List.of(load.name())));
+    writer.writeEvent(new Event.TimedVersion(load.segment(), version, List.of(load.name()), 2));
+  }
+
+  private void publishChange(long version, Change change) {
+    var load =
+        new TimedLoad(TimedLoad.SEGMENT, "load-" + version, TimedLoad.Kind.EVENTS, List.of(change));
+    writer.writeEvent(
+        new Event.TimedCall(load, createExchange(WRITER, 500 * version, Outcome.SUCCESS, version)));
+    writer.writeEvent(new Event.TimedVersion(TimedLoad.SEGMENT, version, List.of(load.name()), 0));
   }
 
   private static Event.UpdateRead createRead(long version, Set<Long> ids) {
