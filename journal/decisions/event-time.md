@@ -29,10 +29,12 @@ A list that gets the policy has ids whose times nobody knows.
 
 The same rule covers a repair's version, a deletion and a policy that was off for a while, with no code for each.
 
+In 0.7.0, an undated version [protects only its own ids](undated-ids.md), and a repair [keeps the events](../bugs/untimed-version-drops-events.md).
+
 ## Smaller choices
 
 - A missing or future time is `guard_refused`, not `invalid_argument`, because its cause can end. The guards' abort records make it final for a load id.
-- An export that drops ids after an addition still needs `allow_removals`. Its time may be overstated, and the flag no longer endangers later events.
+- An export that drops ids after an addition still needs `allow_removals`. Its time may be overstated, and the flag endangers no event after that time. Events in transit need [the watermark](../bugs/snapshot-start-drops-late-unsubscribe.md).
 - A timed update is always a combined version, even alone. A single load's record identifies it by the applied ids, which lack the superseded ones.
 - The policy is the format's first named extension, so pointers keep format 3.
 

@@ -508,6 +508,7 @@ It needs Linux. It starts the test store, three 512 MiB readers in two zones and
 - A balancer resends loads and policy changes after a timeout or an error, and delivers stalled copies after a refusal, a cancellation or an opposite
   load. Callers also close their connections, and leave out preconditions.
 - Late and repeated events, updates and exports go to a segment with event time. Checks with `@latest` follow each acknowledgement.
+  Since 0.7.0, a second segment adopts event time with four ids, and also takes repeated freezes of the first. It has its own caller and generator, so the first one's loads are unchanged.
 - `roost backup` runs throughout, and is sometimes killed. Each result is restored, verified and read.
 - At the end it kills every process, restarts the store and the readers, and reads every id and every history.
 
