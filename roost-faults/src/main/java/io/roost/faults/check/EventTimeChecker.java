@@ -206,9 +206,17 @@ final class EventTimeChecker {
           .contains(call.load().name())) {
         report.addViolation(Promise.P16, "acknowledged version lacks its load", call);
       }
-    } else if (exchange.isDefinite() && !faults.explainsCorruption(exchange)) {
+    } else if (exchange.isDefinite()
+        && !faults.explainsCorruption(exchange)
+        && !hasExpiredOperand(call)) {
       report.addViolation(Promise.ERROR_CODES, "load with an event time failed", call);
     }
+  }
+
+  /** A jump of the store's clock may end the retention of the version that a freeze reads. */
+  private static boolean hasExpiredOperand(Event.TimedCall call) {
+    return call.load().kind() == TimedLoad.Kind.FREEZE
+        && call.exchange().getOutcome() == Outcome.VERSION_EXPIRED;
   }
 
   private void checkRead(Event.UpdateRead read) {
