@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The control plane's objects in the store, under {@code members/}. Thread-safe; never blocks. */
 public class FleetStore {
@@ -37,8 +39,14 @@ public class FleetStore {
   }
 
   CompletableFuture<Optional<SavedAssignment>> readSavedAssignment() {
+    return readSavedAssignment(saved -> saved);
+  }
+
+  /** {@code converter} may take seconds, so it runs on the executor. */
+  <T> CompletableFuture<T> readSavedAssignment(Function<Optional<SavedAssignment>, T> converter) {
     return supplyAsync(
-        () -> store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment), executor);
+        () -> converter.apply(store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment)),
+        executor);
   }
 
   /** A simulation of a large fleet overrides this, so that its readers share one copy. */
@@ -46,9 +54,10 @@ public class FleetStore {
     return SavedAssignment.decode(object.content());
   }
 
-  CompletableFuture<?> saveAssignment(SavedAssignment saved) {
+  /** {@code saved} may take seconds, so it runs on the executor. */
+  CompletableFuture<?> saveAssignment(Supplier<SavedAssignment> saved) {
     return runAsync(
-        () -> store.put(SavedAssignment.KEY, saved.encode(), WriteCondition.NONE), executor);
+        () -> store.put(SavedAssignment.KEY, saved.get().encode(), WriteCondition.NONE), executor);
   }
 
   CompletableFuture<PlannerLease> readLease() {

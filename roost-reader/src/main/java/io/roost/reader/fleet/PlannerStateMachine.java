@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.reader.fleet.planner.CatalogProfile;
 import io.roost.reader.fleet.planner.Planner;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,8 @@ final class PlannerStateMachine extends StateMachine {
   // A scan of the catalog takes this many versions a tick, and a hundredth of the ticks.
   private static final int SCANNED_VERSIONS_PER_TICK = 20_000;
   private static final int SCAN_PAUSE_FACTOR = 100;
+
+  private record RestoredPlanner(Planner planner, boolean isSaved) {}
 
   private final FleetStore store;
   private final @Nullable Assignment initialAssignment;
@@ -94,7 +99,10 @@ final class PlannerStateMachine extends StateMachine {
     if (current == null) {
       startTask(
           "read the saved assignment",
-          () -> store.readSavedAssignment().thenComposeAsync(this::startPlanner, scheduler));
+          () ->
+              store
+                  .readSavedAssignment(this::restorePlanner)
+                  .thenComposeAsync(this::startPlanner, scheduler));
       return;
     }
     continueScan(current);
@@ -238,11 +246,16 @@ final class PlannerStateMachine extends StateMachine {
     saveTick = tickCount;
     savedAssignment = Assignment.EMPTY;
     Assignment assignment = planner.getAssignmentToSave();
-    List<SegmentRate> rates =
-        planner.startSave(environment.catalog().streamVersions().map(SegmentVersion::segment));
+    Function<Stream<String>, List<SegmentRate>> rates = planner.startSave();
+    KeyDistribution keyWeights = planner.getKeyWeights();
+    RangeLoad rangeLoad = planner.getRangeLoad();
     return store
-        .saveAssignment(
-            SavedAssignment.of(assignment, rates, planner.getKeyWeights(), planner.getRangeLoad()))
+        .saveAssignment(() ->
+            SavedAssignment.of(
+                assignment,
+                rates.apply(environment.catalog().streamVersions().map(SegmentVersion::segment)),
+                keyWeights,
+                rangeLoad))
         .thenRunAsync(
             () -> {
               savedAssignment = assignment;
@@ -251,7 +264,11 @@ final class PlannerStateMachine extends StateMachine {
             scheduler);
   }
 
-  private CompletableFuture<Void> startPlanner(Optional<SavedAssignment> saved) {
+  /**
+   * Runs off the scheduler's thread, which must keep renewing the lease, so it reads only final
+   * fields.
+   */
+  private RestoredPlanner restorePlanner(Optional<SavedAssignment> saved) {
     FleetSettings settings = environment.settings();
     int clockEpoch = getClockEpoch(scheduler);
     Placement alone = Assignment.createDefault(List.of(self), settings.cacheBytes()).serving();
@@ -272,6 +289,13 @@ final class PlannerStateMachine extends StateMachine {
     saved.stream()
         .flatMap(restored -> restored.rateSlices().stream())
         .forEach(slice -> slice.forEach(created::restoreRate));
+    return new RestoredPlanner(created, isSaved);
+  }
+
+  private CompletableFuture<Void> startPlanner(RestoredPlanner restored) {
+    Planner created = restored.planner();
+    boolean isSaved = restored.isSaved();
+    Assignment base = created.getAssignment();
     recordingPlanner = created;
     Stream<Member> savedMembers =
         Stream.of(base.serving(), base.target())

@@ -18,7 +18,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -49,7 +49,10 @@ public record SavedAssignment(
       RangeLoad rangeLoad) {
     return new SavedAssignment(
         assignment,
-        rates.stream().gather(Gatherers.windowFixed(RATES_PER_SLICE)).toList(),
+        IntStream.iterate(0, start -> start < rates.size(), start -> start + RATES_PER_SLICE)
+            .mapToObj(
+                start -> rates.subList(start, Math.min(start + RATES_PER_SLICE, rates.size())))
+            .toList(),
         keyWeights,
         rangeLoad);
   }

@@ -14,24 +14,32 @@ import io.roost.protocol.Member;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.CacheSample;
+import io.roost.protocol.placement.KeyDistribution;
 import io.roost.protocol.placement.KeySample;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
+import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +111,58 @@ final class MemberStateMachineTest {
   void leavesTheLeaseWithAStartingPlannerForTenSeconds() {
     reportError = ErrorCode.CONFLICT;
     assertTakesLeaseAfter(10_000 + MESSAGE_TIMEOUT.toMillis());
+  }
+
+  /** The scheduler's thread renews the lease, so it must not pass over every rate. */
+  @Test
+  void restoresRatesOffTheSchedulersThread() {
+    var isOnExecutor = new AtomicBoolean();
+    List<Boolean> accesses = new ArrayList<>();
+    Executor executor =
+        task -> {
+          isOnExecutor.set(true);
+          task.run();
+          isOnExecutor.set(false);
+        };
+    List<List<SegmentRate>> slices =
+        new AbstractList<>() {
+          @Override
+          public List<SegmentRate> get(int index) {
+            accesses.add(isOnExecutor.get());
+            return List.of(new SegmentRate("a", 1, 1, 1), new SegmentRate("b", 2, 2, 1));
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    ObjectStore otherObjects = new InMemoryObjectStore(Instant::now);
+    SavedRates.writeHotSegment(otherObjects, "replaced");
+    var otherStore =
+        new FleetStore(otherObjects, executor, executor) {
+          @Override
+          protected Optional<SavedAssignment> decodeSavedAssignment(StoredObject object) {
+            return Optional.of(
+                new SavedAssignment(
+                    Assignment.EMPTY, slices, KeyDistribution.UNIFORM, RangeLoad.UNIFORM));
+          }
+        };
+    var settings = new FleetSettings(SELF, 1 << 30, 1 << 20, 0.1);
+    var environment =
+        new Environment(
+            settings,
+            new VirtualScheduler(),
+            new FakePlanner(),
+            otherStore,
+            EMPTY_CATALOG,
+            new FakeDataPlane());
+
+    new PlannerStateMachine(environment, assignment).runTicks();
+    runTicks(2000);
+
+    assertThat(accesses).containsExactly(true);
+    assertThat(SavedRates.readSegments(otherObjects)).containsExactlyInAnyOrder("a", "b");
   }
 
   @Test

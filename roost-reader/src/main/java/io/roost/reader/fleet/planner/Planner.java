@@ -163,14 +163,13 @@ public final class Planner {
   }
 
   /**
-   * Returns the rates to save: those of the probed segments, highest first, and then of others in
-   * {@code catalog}.
+   * Returns a function from the catalog's names to the rates to save: those of the probed segments,
+   * highest first, and then of others. It works on a copy, so any thread may call it.
    */
-  public List<SegmentRate> startSave(Stream<String> catalog) {
+  public Function<Stream<String>, List<SegmentRate>> startSave() {
     rates.recordSaveStart();
-    return Stream.concat(
-            rates.listRates(Double.MIN_VALUE).stream(), rates.listUnprobedRates(catalog).stream())
-        .toList();
+    RateEstimator copy = new RateEstimator(rates);
+    return copy::listRatesToSave;
   }
 
   /** Returns whether the rates have changed since {@link #startSave}. */

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.roost.protocol.SegmentNames;
 import io.roost.protocol.placement.SegmentLoads;
 import io.roost.protocol.placement.SegmentRate;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -46,15 +47,15 @@ final class RateEstimator {
   private static final float MIN_SIGNIFICANT_COUNT = 10;
   private static final int MAX_UNPROBED_PER_SINGLETON = 4;
 
-  private final SegmentIndex segments = new SegmentIndex();
-  private final float[] emptyHistory = new float[ROW_LENGTH];
+  private final SegmentIndex segments;
+  private final float[] emptyHistory;
   private final int maxSegmentCount;
 
   /** By segment index. A parameter {@code row} is the offset of a history in this array. */
   private float[] histories = new float[0];
 
   /** The segments with no, one, two and more probes in the longest window. */
-  private final int[] segmentCounts = new int[4];
+  private final int[] segmentCounts;
 
   private boolean hasNewProbes;
   private boolean hasChangedSinceSave;
@@ -62,6 +63,18 @@ final class RateEstimator {
 
   RateEstimator(long heapBytes) {
     maxSegmentCount = Math.clamp(heapBytes / SEGMENT_BYTES, 0, SegmentIndex.MAX_COUNT);
+    segments = new SegmentIndex();
+    emptyHistory = new float[ROW_LENGTH];
+    segmentCounts = new int[4];
+  }
+
+  /** Copies what the listings of rates read. */
+  RateEstimator(RateEstimator original) {
+    maxSegmentCount = original.maxSegmentCount;
+    segments = new SegmentIndex(original.segments);
+    emptyHistory = original.emptyHistory.clone();
+    segmentCounts = original.segmentCounts.clone();
+    histories = Arrays.copyOf(original.histories, segments.getCount() * ROW_LENGTH);
   }
 
   void addLoads(SegmentLoads loads) {
@@ -173,6 +186,33 @@ final class RateEstimator {
   /** Returns the rates of at least {@code minRate}, highest first. */
   List<SegmentRate> listRates(double minRate) {
     return selectRates(row -> getRate(row) >= minRate);
+  }
+
+  /**
+   * Returns the rates of the probed segments, highest first, and then {@link #listUnprobedRates}.
+   * It is a view, because the rates as objects would double the heap of this copy.
+   */
+  List<SegmentRate> listRatesToSave(Stream<String> names) {
+    long[] sortKeys =
+        streamRows()
+            .filter(row -> getRate(row) > 0)
+            .mapToLong(row -> ((long) -Float.floatToIntBits(toRate(row).probeRate()) << 32) | row)
+            .sorted()
+            .toArray();
+    List<SegmentRate> unprobed = listUnprobedRates(names);
+    return new AbstractList<>() {
+      @Override
+      public SegmentRate get(int index) {
+        return index < sortKeys.length
+            ? toRate((int) sortKeys[index])
+            : unprobed.get(index - sortKeys.length);
+      }
+
+      @Override
+      public int size() {
+        return sortKeys.length + unprobed.size();
+      }
+    };
   }
 
   private List<SegmentRate> selectRates(IntPredicate rowFilter) {

@@ -19,6 +19,15 @@ final class SegmentIndex {
   private int[] nameOffsets = new int[1];
   private int count;
 
+  SegmentIndex() {}
+
+  SegmentIndex(SegmentIndex original) {
+    slots = original.slots.clone();
+    names = original.names.clone();
+    nameOffsets = original.nameOffsets.clone();
+    count = original.count;
+  }
+
   int getCount() {
     return count;
   }

@@ -88,7 +88,7 @@ final class PlannerTest {
     var load = new LoadReport(List.of(new SegmentLoad("answered", 1, 1)), Map.of());
     for (int tick = 0; tick < 20 * TICKS_PER_SECOND; tick++) {
       if (tick == 10 * TICKS_PER_SECOND) {
-        assertThat(planner.startSave(Stream.empty()).getFirst().probeRate()).isEqualTo(100);
+        assertThat(planner.startSave().apply(Stream.empty()).getFirst().probeRate()).isEqualTo(100);
       }
       long warmTopologyId = tick < 10 * TICKS_PER_SECOND ? 0 : 1;
       planner.recordReport(
@@ -96,7 +96,8 @@ final class PlannerTest {
       planner.runTick(tick * TICK.toNanos());
     }
 
-    assertThat(planner.startSave(Stream.empty()).getFirst().segment()).isEqualTo("answered");
+    assertThat(planner.startSave().apply(Stream.empty()).getFirst().segment())
+        .isEqualTo("answered");
   }
 
   @Test
@@ -185,7 +186,8 @@ final class PlannerTest {
     fleet.nowNanos += SECONDS.toNanos(60);
     fleet.runSeconds(1);
 
-    assertThat(fleet.planner.startSave(Stream.empty()).getFirst().probeRate()).isGreaterThan(700);
+    assertThat(fleet.planner.startSave().apply(Stream.empty()).getFirst().probeRate())
+        .isGreaterThan(700);
   }
 
   @Test
@@ -205,7 +207,7 @@ final class PlannerTest {
     fleet.addSegment("saved", 1000, 1);
     for (int i = 0; i < 2; i++) {
       fleet.runSeconds(1);
-      assertThat(fleet.planner.startSave(Stream.empty())).hasSize(1);
+      assertThat(fleet.planner.startSave().apply(Stream.empty())).hasSize(1);
     }
     reportProbe("recent");
     fleet.runSeconds(1);
@@ -221,13 +223,24 @@ final class PlannerTest {
   }
 
   @Test
+  void aSaveUsesTheRatesOfItsStart() {
+    var planner = new Planner(Assignment.EMPTY, false, _ -> null, 0.1, 1 << 20);
+    planner.restoreRate(new SegmentRate("low", 10, 10, 10));
+    planner.restoreRate(new SegmentRate("high", 20, 20, 10));
+    var save = planner.startSave();
+    planner.restoreRate(new SegmentRate("later", 30, 30, 10));
+
+    assertThat(save.apply(Stream.empty())).map(SegmentRate::segment).containsExactly("high", "low");
+  }
+
+  @Test
   void needsAnotherSaveForProbesWhoseIntervalEndsAfterTheFirst() {
     reportProbe("a");
-    assertThat(fleet.planner.startSave(Stream.empty())).isEmpty();
+    assertThat(fleet.planner.startSave().apply(Stream.empty())).isEmpty();
     fleet.runSeconds(1);
     assertThat(fleet.planner.hasUnsavedRates()).isTrue();
 
-    assertThat(fleet.planner.startSave(Stream.empty())).hasSize(1);
+    assertThat(fleet.planner.startSave().apply(Stream.empty())).hasSize(1);
     fleet.runSeconds(1);
     assertThat(fleet.planner.hasUnsavedRates()).isFalse();
   }
