@@ -2,6 +2,7 @@ package io.roost.writer;
 
 import io.roost.bitmap.Chunks;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.publish.CommittedBase;
 import io.roost.writer.input.ReadListener;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -28,6 +29,13 @@ final class MemoryBudget {
 
   /** The largest object and its upload buffers. */
   private static final int MAX_REWRITE_BYTES = 640 << 20;
+
+  /**
+   * A rewrite is mostly waits for the store, but too many at once starve the event loop and the
+   * compiler. So each is charged at least this, which allows 32 for each core.
+   */
+  private static final int MIN_REWRITE_BYTES =
+      MAX_REWRITE_BYTES / (32 * Runtime.getRuntime().availableProcessors());
 
   private final Semaphore[] permits = new Semaphore[CLASS_LIMITS.length + 1];
 
@@ -65,11 +73,45 @@ final class MemoryBudget {
     /**
      * Reserves the memory to download {@code source} and to upload a changed copy. Call it once.
      */
-    synchronized void reserveRewrite(@Nullable SegmentVersion source) {
+    void reserveRewrite(@Nullable SegmentVersion source) {
+      reserveRewrite(source, Duration.ZERO);
+    }
+
+    /** As above, for a load that has used {@code waited} of its timeout. */
+    synchronized void reserveRewrite(@Nullable SegmentVersion source, Duration waited) {
       int length = source == null ? 0 : source.object().length();
-      int byteCount = length + Math.min(length, MAX_UPLOAD_BUFFER_BYTES);
-      Permits.acquirePermits(rewriteBytes, byteCount, timeout, byteCount + " bytes of memory");
+      int byteCount = computeRewriteBytes(length, length);
+      Permits.acquirePermits(
+          rewriteBytes, byteCount, timeout.minus(waited), byteCount + " bytes of memory");
       reservedRewriteBytes += byteCount;
+    }
+
+    /**
+     * Gives {@code successor} the memory of this rewrite, and what else it needs to build on {@code
+     * base}. Returns false, without waiting, if that is not free or another load waits for memory.
+     */
+    boolean tryTransferRewrite(Reservation successor, CommittedBase base) {
+      int byteCount = computeRewriteBytes(base.getMemoryBytes(), base.getObjectLength());
+      synchronized (this) {
+        int missingBytes = byteCount - reservedRewriteBytes;
+        if (rewriteBytes.hasQueuedThreads()
+            || !rewriteBytes.tryAcquire(Math.max(0, missingBytes))) {
+          return false;
+        }
+        rewriteBytes.release(Math.max(0, -missingBytes));
+        reservedRewriteBytes = 0;
+      }
+      synchronized (successor) {
+        successor.reservedRewriteBytes += byteCount;
+      }
+      return true;
+    }
+
+    private static int computeRewriteBytes(long objectBytes, int uploadLength) {
+      return Math.clamp(
+          objectBytes + Math.min(uploadLength, MAX_UPLOAD_BUFFER_BYTES),
+          MIN_REWRITE_BYTES,
+          MAX_REWRITE_BYTES);
     }
 
     @Override

@@ -192,7 +192,7 @@ public final class SegmentLoader {
   private VersionRecord queueUpdate(
       PendingUpdate update, IdUpdate change, MemoryBudget.Reservation reservation) {
     publisher.setChange(update, change);
-    return queues.publishUpdate(update, () -> reservation.reserveRewrite(update.getStartData()));
+    return queues.publishUpdate(update, reservation);
   }
 
   /** Queues a rollback with the segment's updates. */

@@ -1,5 +1,7 @@
 package io.roost.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionRecord;
@@ -25,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is a group commit. The thread of the oldest entry is the segment's leader. If its load is
  * an update, it also publishes those that follow it, up to the first that its batch does not take.
- * If an update follows, that becomes the leader at the commit, before the announcement. A load is
- * enqueued after its input has been parsed, so none waits for another's upload.
+ * If an update follows, that becomes the leader at the commit, before the announcement, and takes
+ * over the base object with its memory. While other loads wait for memory, it waits its turn
+ * without the object. A load is enqueued after its input has been parsed, so none waits for
+ * another's upload.
  */
 final class SegmentQueues {
   private final Publisher publisher;
@@ -39,6 +43,7 @@ final class SegmentQueues {
   private record Entry(
       String segment,
       @Nullable PendingUpdate update,
+      MemoryBudget.@Nullable Reservation reservation,
       CompletableFuture<Boolean> isLeader,
       AtomicReference<@Nullable CommittedBase> base) {}
 
@@ -53,12 +58,18 @@ final class SegmentQueues {
     return queues.values().stream().mapToLong(queue -> queue.size() - 1).sum();
   }
 
-  /** Publishes {@code update}. Only a leader runs {@code reserveMemory}. */
-  VersionRecord publishUpdate(PendingUpdate update, Runnable reserveMemory) {
-    Entry entry = enqueueEntry(update.getSegment(), update);
+  /**
+   * Publishes {@code update}. Only a leader adds the memory of a rewrite to {@code reservation}.
+   */
+  VersionRecord publishUpdate(PendingUpdate update, MemoryBudget.Reservation reservation) {
+    long startNanos = System.nanoTime();
+    Entry entry = enqueueEntry(update.getSegment(), update, reservation);
     try {
       if (awaitLeadership(entry)) {
-        reserveMemory.run();
+        if (entry.base().get() == null) {
+          reservation.reserveRewrite(
+              update.getStartData(), Duration.ofNanos(System.nanoTime() - startNanos));
+        }
         UpdateBatch batch = publisher.createBatch(update);
         batch.setPipeline(entry.base().getAndSet(null), base -> passBase(entry, base));
         batch.publishUpdates(() -> fillBatch(entry, batch));
@@ -71,7 +82,7 @@ final class SegmentQueues {
 
   /** Runs {@code load} after the earlier loads of {@code segment}, and before the later ones. */
   VersionRecord runLoad(String segment, Supplier<VersionRecord> load) {
-    Entry entry = enqueueEntry(segment, null);
+    Entry entry = enqueueEntry(segment, null, null);
     try {
       var _ = awaitLeadership(entry);
       return load.get();
@@ -80,8 +91,12 @@ final class SegmentQueues {
     }
   }
 
-  private synchronized Entry enqueueEntry(String segment, @Nullable PendingUpdate update) {
-    var entry = new Entry(segment, update, new CompletableFuture<>(), new AtomicReference<>());
+  private synchronized Entry enqueueEntry(
+      String segment,
+      @Nullable PendingUpdate update,
+      MemoryBudget.@Nullable Reservation reservation) {
+    var entry =
+        new Entry(segment, update, reservation, new CompletableFuture<>(), new AtomicReference<>());
     SequencedSet<Entry> queue = queues.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
     queue.add(entry);
     queue.getFirst().isLeader().complete(true);
@@ -130,7 +145,9 @@ final class SegmentQueues {
   private synchronized void passBase(Entry leader, CommittedBase base) {
     Iterator<Entry> followers = iterateFollowers(leader);
     Entry next = followers.hasNext() ? followers.next() : null;
-    if (next != null && next.update() != null) {
+    if (next != null
+        && next.reservation() != null
+        && requireNonNull(leader.reservation()).tryTransferRewrite(next.reservation(), base)) {
       next.base().set(base);
       dequeueEntry(leader);
     }

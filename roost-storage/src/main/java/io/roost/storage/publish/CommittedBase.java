@@ -71,6 +71,16 @@ public final class CommittedBase {
     }
   }
 
+  public int getObjectLength() {
+    return data.object().length();
+  }
+
+  /** Returns the most memory that the objects of a batch that builds on this version take. */
+  public long getMemoryBytes() {
+    long length = getObjectLength();
+    return length <= MAX_DERIVED_LENGTH ? 2 * (length + length / GROWTH_DIVISOR) : length;
+  }
+
   /**
    * Returns the object of {@code version}, or null if it must be downloaded. The first call
    * releases the previous version's object.

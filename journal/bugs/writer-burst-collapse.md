@@ -1,0 +1,17 @@
+# A burst of small additions stalled a writer for minutes
+
+An independent model tester found it. 4,000 additions to 1,400 small segments reached a restarted writer on two cores, and over 3,200 had no reply after 90 s.
+Small segments take almost none of the memory budget, so 1,400 commits computed at once. They starved the compiler and the store's responses, whose retries added work.
+
+Each rewrite is now charged a least share of that budget, which allows 32 for each core. The others wait in order, and get 429 after `--read-timeout`, counted from when they joined their segment's queue.
+
+| Option | Outcome |
+| --- | --- |
+| A permit for each core around the chunk loops | The encoding is interleaved with the upload, so a permit would be held during I/O. |
+| Admit a limited number of busy segments | A segment that is always busy would never give up its turn. |
+
+In one run of the tester's script on a busy machine, all 4,000 were acknowledged. One `/healthz` probe still got no answer in 30 s, so [that issue](writer-burst-delays-healthz.md) stays open.
+
+Cost: in a burst, an opt-out list's commit waits behind those of other segments.
+
+Test: `SegmentQueuesTest.theCoresLimitTheRewritesOfSmallSegments`.
