@@ -37,11 +37,14 @@ enum Format {
   /** The first version of a pointer, or of its settings, that has {@link VersionGaps}. */
   static final int VERSION_WITH_GAPS = 2;
 
-  /**
-   * The version in which every pointer and its settings are written. Publishers that do not look
-   * for abort records or raise the policy revision refuse it.
-   */
+  /** The first version with an abort filter and a policy revision. */
   static final int VERSION_WITH_POLICY_REVISION = 3;
+
+  /**
+   * The version in which every pointer and its settings are written. It has no new field, but
+   * publishers that do not know short update checksums and the abort records of tokens refuse it.
+   */
+  static final int VERSION_WITH_LOAD_NAMES = 4;
 
   private final int magic;
 
@@ -50,7 +53,7 @@ enum Format {
   }
 
   int getMaxVersion() {
-    return this == POINTER || this == SETTINGS ? VERSION_WITH_POLICY_REVISION : VERSION;
+    return this == POINTER || this == SETTINGS ? VERSION_WITH_LOAD_NAMES : VERSION;
   }
 
   boolean isFormatOf(byte[] record) {

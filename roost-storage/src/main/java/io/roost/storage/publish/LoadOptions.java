@@ -299,9 +299,9 @@ public record LoadOptions(
     return loadId != null && GeneratedLoadIds.findStartVersion(loadId).isEmpty();
   }
 
-  /** Returns the load id with the origin's token, or null if the id is to be generated. */
+  /** Returns the load id with its token's name, or null if the id is to be generated. */
   public @Nullable LoadName getLoadName() {
-    return loadId == null ? null : new LoadName(loadId, origin == null ? null : origin.tokenName());
+    return loadId == null ? null : new LoadName(loadId, notes.getOrDefault(TokenNames.NOTE, ""));
   }
 
   /** Runs the origin's {@link LoadOrigin#callerCheck}. */

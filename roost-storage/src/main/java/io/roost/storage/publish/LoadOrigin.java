@@ -1,7 +1,5 @@
 package io.roost.storage.publish;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * The call or request that a load comes from.
  *
@@ -11,28 +9,26 @@ import org.jspecify.annotations.Nullable;
  *     and throws a {@link LoadDroppedException} to drop this attempt
  * @param replayCheck as {@code callerCheck}, for an addition that a rollback after its start undid
  * @param isStarted whether {@link Publisher#startLoad} has fixed the start version
- * @param tokenName as in {@link LoadName}
  */
 public record LoadOrigin(
     long arrivalNanos,
     boolean isDryRun,
     Runnable callerCheck,
     Runnable replayCheck,
-    boolean isStarted,
-    @Nullable String tokenName) {
+    boolean isStarted) {
   public LoadOrigin(long arrivalNanos, boolean isDryRun) {
-    this(arrivalNanos, isDryRun, () -> {}, () -> {}, false, null);
+    this(arrivalNanos, isDryRun, () -> {}, () -> {}, false);
   }
 
   public LoadOrigin withCallerCheck(Runnable value) {
-    return new LoadOrigin(arrivalNanos, isDryRun, value, replayCheck, isStarted, tokenName);
+    return new LoadOrigin(arrivalNanos, isDryRun, value, replayCheck, isStarted);
   }
 
   LoadOrigin markDryRun() {
-    return new LoadOrigin(arrivalNanos, true, callerCheck, replayCheck, isStarted, tokenName);
+    return new LoadOrigin(arrivalNanos, true, callerCheck, replayCheck, isStarted);
   }
 
   LoadOrigin markStarted() {
-    return new LoadOrigin(arrivalNanos, isDryRun, callerCheck, replayCheck, true, tokenName);
+    return new LoadOrigin(arrivalNanos, isDryRun, callerCheck, replayCheck, true);
   }
 }

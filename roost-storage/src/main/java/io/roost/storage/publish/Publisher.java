@@ -239,7 +239,7 @@ public final class Publisher implements AutoCloseable {
    *     will not be applied again.
    */
   public Optional<VersionRecord> cancelLoad(String segment, String loadId) {
-    return cancelLoad(segment, new LoadName(loadId, null));
+    return cancelLoad(segment, new LoadName(loadId, ""));
   }
 
   /** As above, for the load of one token. */

@@ -37,7 +37,7 @@ final class StartRecords {
     if (generated.isPresent()) {
       return new StartRecord(generated.getAsLong(), false, "");
     }
-    var offered = new StartRecord(version, isBase, name.getRecordedName());
+    var offered = new StartRecord(version, isBase, name.tokenName());
     for (String id = name.loadId(); ; id = name.formatAlternative(id)) {
       StartRecord record =
           resolveRecord(StartRecord.getKey(publisher.segment, id), offered, isDryRun, beforeWrite);

@@ -175,7 +175,7 @@ final class StartSelector {
         && !publisher.lookUpLoad(pointer, name).hasWon()) {
       throw new RoostException(
           ErrorCode.PRECONDITION_REQUIRED,
-          "%s has had additions, which a late repeat of load id %s could undo. Pass the version that was current before you read the input as --start-version (start_version in a client, --allow-removals NAME@VERSION in publish-all), and keep it in repeats; or omit the load id"
+          "%s has had additions, which a late repeat of load id %s could undo. Pass the version that was current before you read the input as --start-version (start_version in a client, NAME@VERSION in publish-all), and keep it in repeats; or omit the load id"
               .formatted(publisher.segment, name.loadId()));
     }
   }

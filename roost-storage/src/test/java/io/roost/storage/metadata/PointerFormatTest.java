@@ -18,12 +18,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PointerFormatTest extends StorageFixture {
   /** Releases up to 0cd6bf2 refuse a format version above 2. */
   @Test
-  void everyPointerAndItsSettingsHaveFormatVersion3() {
+  void everyPointerAndItsSettingsHaveFormatVersion4() {
     publisher.publishSegment("a", IdSet.of(1));
 
-    assertThat(store.get(Pointer.getKey("a")).orElseThrow().content()[4]).isEqualTo((byte) 3);
+    assertThat(store.get(Pointer.getKey("a")).orElseThrow().content()[4]).isEqualTo((byte) 4);
     assertThat(store.get(PointerSettings.getKey("a")).orElseThrow().content()[4])
-        .isEqualTo((byte) 3);
+        .isEqualTo((byte) 4);
   }
 
   @ParameterizedTest

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which requests are the same load: by token, by content and by start. */
@@ -83,16 +82,9 @@ class LoadIdTest extends UpdateFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "mailer, before",
-    "mailer, batch",
-    "mailer, swap",
-    "'', before",
-    "'', batch",
-    "'', swap"
-  })
-  void theSameLoadIdOfAnotherTokenIsAnotherLoad(String tokenName, String race) {
-    LoadOptions options = createTokenOptions(tokenName);
+  @ValueSource(strings = {"before", "batch", "swap"})
+  void theSameLoadIdOfAnotherTokenIsAnotherLoad(String race) {
+    LoadOptions options = createTokenOptions("mailer");
     Runnable addOther = () -> publisher.addIds("list", IdSet.of(1), createTokenOptions("partner"));
     switch (race) {
       case "before" -> {
@@ -117,6 +109,14 @@ class LoadIdTest extends UpdateFixture {
         .isEqualTo(2);
   }
 
+  /** A known issue: a bare token cannot be told from the partner's before it got its name. */
+  @Test
+  void expectedFailureANamedTokenCancelsNoLoadOfABareToken() {
+    publisher.cancelLoad("list", new LoadName("x", "partner"));
+
+    assertFails(ErrorCode.CONFLICT, () -> publisher.addIds("list", IdSet.of(7), NAMED));
+  }
+
   @Test
   void anUndoneAdditionUnderAnAlternativeIdIsAppliedAgainOnce() {
     publisher.addIds("list", IdSet.of(1), createTokenOptions("partner"));
@@ -132,7 +132,7 @@ class LoadIdTest extends UpdateFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aTokenAndTheStoresCredentialsShareLoadIds(boolean isTokenFirst) {
+  void aNamedTokenAndACallerWithoutANameShareLoadIds(boolean isTokenFirst) {
     LoadOptions first = isTokenFirst ? createTokenOptions("mailer") : NAMED;
     LoadOptions second = isTokenFirst ? NAMED : createTokenOptions("mailer");
     publisher.addIds("list", IdSet.of(7), first);
@@ -191,8 +191,7 @@ class LoadIdTest extends UpdateFixture {
     return IdUpdate.of(IdSet.of(id), null);
   }
 
-  private LoadOptions createTokenOptions(String tokenName) {
-    return (tokenName.isEmpty() ? NAMED : NAMED.withNote(TokenNames.NOTE, tokenName))
-        .withOrigin(new LoadOrigin(time.nanoTime(), false, () -> {}, () -> {}, false, tokenName));
+  private static LoadOptions createTokenOptions(String tokenName) {
+    return NAMED.withNote(TokenNames.NOTE, tokenName);
   }
 }

@@ -250,8 +250,7 @@ final class LoadEndpoints {
             request.getFlag("dry_run"),
             callerCheck,
             caller::checkConnection,
-            false,
-            tokenName));
+            false));
   }
 
   private Map<String, ?> executeLoad(SegmentRequest request, LoadRequest untimed) {

@@ -342,9 +342,24 @@ class WriterRightsTest {
         .doesNotContain(TokenNames.NOTE);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"bare", "token-write"})
-  void loadIdsOfOneTokenSettleNoLoadOfAnother(String token) {
+  @Test
+  void aBareTokenSeesTheLoadsAndCancellationsOfANamedOne() {
+    createSegment("t.a", false);
+    String path = "/v1/segments/t.a";
+    sendRequest("token-add", "PUT", path + "?mode=add&load_id=x", "7").join();
+    sendRequest("token-add", "DELETE", path + "/loads/y", "").join();
+
+    assertThat(sendRequest("bare", "PUT", path + "?mode=add&load_id=x", "7").join().body())
+        .contains("\"version\":2");
+    assertThat(sendRequest("bare", "DELETE", path + "/loads/x", "").join().body())
+        .contains("\"cancelled\":false");
+    assertThat(sendRequest("bare", "PUT", path + "?mode=add&load_id=y", "8").join().statusCode())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void loadIdsOfOneTokenSettleNoLoadOfAnother() {
+    String token = "token-write";
     createSegment("t.a", false);
     String path = "/v1/segments/t.a";
     for (String request :
