@@ -161,7 +161,19 @@ public final class StoreIdentity implements AutoCloseable {
     if (ids.isEmpty()) {
       return; // No client is bound.
     }
-    String fingerprint = readFingerprint(connection);
+    String fingerprint;
+    try {
+      fingerprint = readFingerprint(connection);
+    } catch (StoreException failure) {
+      // One unreadable key must not stop all loads. The origin tells stores apart too.
+      if (new RestoreGuard(connection, StoreRetrier.NONE)
+          .readOrigin()
+          .filter(origin -> origin.equals(originOfIds))
+          .isPresent()) {
+        return;
+      }
+      throw failure;
+    }
     if (Objects.equals(fingerprint, lastFingerprint)) {
       return;
     }

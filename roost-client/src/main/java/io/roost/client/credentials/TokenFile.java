@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lines of the form {@code TOKEN [name=NAME [RIGHT=PATTERN,...]...]}, and comments that start with
@@ -48,12 +50,20 @@ record TokenFile(String text, Map<String, Principal> principals) {
         continue;
       }
       String location = "Line " + (index + 1) + " of " + file;
-      addLine(principals, location, line);
-      if (index == lines.size() - 1 && isTruncationSuspected(line, principals, previous)) {
-        throw Arguments.createError(
-            location
-                + " has no line feed, and may be the start of a longer line. If the file is complete, end it with a line feed");
+      if (index < lines.size() - 1 || !isTruncationSuspected(line, principals.keySet(), previous)) {
+        addLine(principals, location, line);
+        continue;
       }
+      String problem = location + " has no line feed, and may be the start of a longer line";
+      if (previous == null || principals.isEmpty()) {
+        addLine(principals, location, line); // Its own error is more exact.
+        throw Arguments.createError(problem + ". If the file is complete, end it with a line feed");
+      }
+      // Refusing the other lines too would keep the tokens that they revoke.
+      LoggerFactory.getLogger(TokenFile.class)
+          .warn("{}, so it changes nothing until it has one", problem);
+      String token = getToken(line);
+      principals.computeIfAbsent(token, previous.principals::get);
     }
     if (principals.isEmpty()) {
       throw Arguments.createError("The token file " + file + " has no token");
@@ -67,22 +77,29 @@ record TokenFile(String text, Map<String, Principal> principals) {
    * journal/bugs/partial-token-file-grants-all-rights.md.
    */
   private static boolean isTruncationSuspected(
-      String line, Map<String, Principal> principals, @Nullable TokenFile previous) {
-    if (Principal.UNRESTRICTED.equals(principals.get(line))) {
-      return Stream.concat(
-              principals.entrySet().stream(),
-              previous == null ? Stream.empty() : previous.principals.entrySet().stream())
-          .anyMatch(known ->
-              !known.getValue().equals(Principal.UNRESTRICTED)
-                  || (known.getKey().length() > line.length()
-                      && (line.length() < MIN_UNGUESSABLE_LENGTH
-                          || known.getKey().startsWith(line))));
+      String line, Set<String> earlierTokens, @Nullable TokenFile previous) {
+    String token = getToken(line);
+    Map<String, Principal> known = previous == null ? Map.of() : previous.principals;
+    if (Principal.UNRESTRICTED.equals(known.get(token))) {
+      return false;
+    }
+    if (line.equals(token)) {
+      return !known.values().stream().allMatch(Principal.UNRESTRICTED::equals)
+          || Stream.concat(earlierTokens.stream(), known.keySet().stream())
+              .anyMatch(other ->
+                  other.length() > token.length()
+                      && (token.length() < MIN_UNGUESSABLE_LENGTH || other.startsWith(token)));
     }
     // The start of a pattern is the name of another segment.
     return !line.endsWith("*")
         && previous != null
+        && previous.text.lines().map(String::strip).noneMatch(line::equals)
         && (previous.text.endsWith("\n")
             || Pattern.compile(Pattern.quote(line) + "[^\\s,]").matcher(previous.text).find());
+  }
+
+  private static String getToken(String line) {
+    return line.split("\\s", 2)[0];
   }
 
   private static void addLine(Map<String, Principal> principals, String location, String line) {

@@ -65,7 +65,8 @@ class TokenFileTest {
         "secret",
         "old-token\nnew-token",
         "0123456789abcdef0123\nfedcba9876543210",
-        "a name=a read=opted-out"
+        "a name=a read=opted-out",
+        "readers name=readers read=* admin=*\n0123456789abcdef"
       })
   void acceptsAFileWithoutALastLineFeed(String text) throws IOException {
     TokenFile previous = parseText(text, null);
@@ -93,9 +94,25 @@ class TokenFileTest {
   }
 
   @Test
-  void aStartRefusesATruncatedTokenBelowARestrictedOne() throws IOException {
-    String firstLine = "a name=a read=*\n";
-    checkEveryTruncation(firstLine + "3hJd9uRz name=b read=*\n", firstLine.length(), null);
+  void aStartRefusesAGuessableStartOfAToken() {
+    String text = "0123456789abcdef0123 name=a read=*\n3hJd9uRz";
+    assertThatThrownBy(() -> parseText(text, null)).hasMessageContaining("has no line feed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mail name=mailer add=opted-out", "mail name=mailer add=opted", "new"})
+  void aSuspectLastLineDoesNotKeepARemovedToken(String lastLine) throws IOException {
+    String readers = "readers name=readers read=* admin=*\n";
+    TokenFile previous =
+        parseText(readers + "leaked name=leaked write=*\nmail name=mailer add=opted-out\n", null);
+
+    Map<String, Principal> principals = parseText(readers + lastLine, previous).principals();
+
+    assertThat(principals).containsKey("readers").doesNotContainKeys("leaked", "new");
+    assertThat(
+            principals.containsKey("mail")
+                && principals.get("mail").hasRight(Right.ADD, "opted-out"))
+        .isEqualTo(lastLine.startsWith("mail"));
   }
 
   /** These bytes are also a whole file that docs/security.md allows. */

@@ -1,12 +1,15 @@
 package io.roost.writer.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -15,6 +18,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class IdentityCheckingStoreTest {
   private volatile ObjectStore target = createStore(0);
+  private volatile ObjectStore uploadTarget;
 
   @ParameterizedTest
   @CsvSource({
@@ -34,11 +40,58 @@ class IdentityCheckingStoreTest {
   void aBoundRequestNeitherSucceedsNorChangesTheOtherStore(
       String method, String suffix, String body) throws Exception {
     ObjectStore other = createStore(60);
-    var identity = new StoreIdentity(target);
-    identity.refreshIds();
+    ObjectStore store = target;
     try (var server = WriterServerTest.startServer(createEndpoint(), null, Duration.ofHours(1));
-        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         var publisher = new Publisher(other)) {
+      target = other;
+
+      assertThat(sendRequest(server, method, suffix, body, store)).isGreaterThanOrEqualTo(500);
+      assertThat(publisher.readVersion("a")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aRunningWriterPublishesWhileTheProbeKeyIsUnreadable() throws Exception {
+    ObjectStore store = target;
+    new StoreIdentity(store).refreshIds();
+    try (var server = WriterServerTest.startServer(createEndpoint(), null, Duration.ofHours(1))) {
+      assertThat(sendRequest(server, "PUT", "?mode=add&load_id=x", "7", store)).isEqualTo(200);
+      target =
+          new InterceptingObjectStore(store) {
+            @Override
+            protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+              if (key.equals("guard/conditions")) {
+                throw new StoreException(StoreException.Kind.THROTTLED, "injected failure");
+              }
+              return request.get();
+            }
+          };
+
+      assertThat(sendRequest(server, "PUT", "?mode=add&load_id=y", "8", store)).isEqualTo(200);
+    }
+  }
+
+  /** After a DNS change, only the requests on new connections reach the other store. */
+  @Test
+  void expectedFailureAnUploadThatReachesAnotherStoreIsNotCommitted() throws Exception {
+    ObjectStore store = target;
+    uploadTarget = createStore(60);
+    try (var server = WriterServerTest.startServer(createEndpoint(), null, Duration.ofHours(1));
+        var publisher = new Publisher(store)) {
+      assertThat(sendRequest(server, "PUT", "?base=1", "7", store)).isEqualTo(200);
+
+      String key = publisher.readPointer("a").getData().getObjectKey();
+      assertThatThrownBy(() -> assertThat(store.get(key)).isPresent())
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private static int sendRequest(
+      WriterServer server, String method, String suffix, String body, ObjectStore boundStore)
+      throws Exception {
+    var identity = new StoreIdentity(boundStore);
+    identity.refreshIds();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       HttpRequest request =
           HttpRequest.newBuilder(
                   URI.create("http://" + server.getAddress() + "/v1/segments/a" + suffix))
@@ -46,12 +99,7 @@ class IdentityCheckingStoreTest {
               .header("Roost-Store-Id", identity.getIds().getFirst())
               .method(method, HttpRequest.BodyPublishers.ofString(body))
               .build();
-
-      target = other;
-
-      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
-          .isGreaterThanOrEqualTo(500);
-      assertThat(publisher.readVersion("a")).isEqualTo(1);
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode();
     }
   }
 
@@ -70,7 +118,10 @@ class IdentityCheckingStoreTest {
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
               try {
-                return method.invoke(target, arguments);
+                boolean isUpload =
+                    method.getName().equals("put") && ((String) arguments[0]).startsWith("data/");
+                return method.invoke(
+                    isUpload && uploadTarget != null ? uploadTarget : target, arguments);
               } catch (InvocationTargetException failure) {
                 throw failure.getCause();
               }
