@@ -15,6 +15,7 @@ Pins alone would have made every freeze during a backup unrecoverable, if it exc
 
 **What remains.** A freeze needs its ids from an export if it read an operand before that operand's copy and finished after the backup's last pass, or if it pinned an older version itself.
 No backup of current versions can hold that input. The passes also need a usable catalog.
+A job that repeats a replayed freeze with its unpinned query gets `invalid_argument`, since the load id now has another query.
 
 **Tests.** `ReplayTest.aFreezeDuringTheBackupKeepsItsIds` and `aReplayedFreezeOfAVersionThatTheBackupLacksFails`.
 

@@ -24,6 +24,8 @@ class BrokenPromiseError(Exception):
 
 
 known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
+# For an issue that shows in every run, so that its fix must also delete the mark.
+deterministic_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 
 
 def check_promise(is_kept: bool, observation: str) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Service, check_promise, known_issue, wait_until
+from cluster import Cluster, Service, check_promise, deterministic_issue, known_issue, wait_until
 
 
 def check_opted_out(reader: Service, expression: str, error_code: str | None = None) -> None:
@@ -40,7 +40,7 @@ def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
     [
         (False, ["rebuild-catalog"]),
         (True, ["rebuild-catalog", "--restored"]),
-        pytest.param(True, [], marks=known_issue),
+        pytest.param(True, [], marks=deterministic_issue),
     ],
 )
 def test_a_saved_version_detects_a_restore(
@@ -64,7 +64,7 @@ def test_a_saved_version_detects_a_restore(
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}", "version_expired")
 
 
-@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=known_issue)])
+@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=deterministic_issue)])
 def test_a_saved_version_detects_a_restore_of_disks(
     cluster: Cluster, tmp_path: Path, is_confirmed: bool
 ) -> None:

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,7 +75,7 @@ class ReplayTest extends BackupFixture {
     OPERANDS.forEach(segment -> sendLoad(segment, new Replacement(List.of(0, 1, 2), null)));
     setExpiry("carts");
     sendRandomLoads(random, 12);
-    var remainingBurstCount = new int[] {6};
+    var remainingBurstCount = new AtomicInteger(6);
     createBackup(
         createView(
             store,
@@ -82,9 +83,9 @@ class ReplayTest extends BackupFixture {
               // Each pointer is read after other loads, which the next pointer then has too.
               if (operation == Operation.GET
                   && key.startsWith(Pointer.PREFIX)
-                  && remainingBurstCount[0]-- > 0) {
+                  && remainingBurstCount.getAndDecrement() > 0) {
                 IntStream.range(0, 4)
-                    .forEach(_ -> sendRandomLoad(random, remainingBurstCount[0] > 3));
+                    .forEach(_ -> sendRandomLoad(random));
               }
               return request.get();
             }),
@@ -245,11 +246,11 @@ class ReplayTest extends BackupFixture {
       if (random.nextInt(20) == 0) {
         runCollections(3);
       }
-      sendRandomLoad(random, true);
+      sendRandomLoad(random);
     }
   }
 
-  private void sendRandomLoad(RandomGenerator random, boolean mayFreeze) {
+  private void sendRandomLoad(RandomGenerator random) {
     String segment = OPERANDS.get(random.nextInt(3) == 0 ? 0 : 1);
     Pointer pointer = publisher.readPointer(segment);
     boolean usesEventTime = pointer.policy().usesEventTime();
@@ -274,7 +275,7 @@ class ReplayTest extends BackupFixture {
         }
         case 6, 7 -> redeliverAddition(segment, random);
         case 8 -> {
-          if (mayFreeze && !isDeleted) {
+          if (!isDeleted) {
             sendFreeze(segment);
           }
         }
