@@ -84,8 +84,7 @@ class ReplayTest extends BackupFixture {
               if (operation == Operation.GET
                   && key.startsWith(Pointer.PREFIX)
                   && remainingBurstCount.getAndDecrement() > 0) {
-                IntStream.range(0, 4)
-                    .forEach(_ -> sendRandomLoad(random));
+                IntStream.range(0, 4).forEach(_ -> sendRandomLoad(random));
               }
               return request.get();
             }),
