@@ -17,7 +17,7 @@ A `roost replay` command was rejected. Its input would be a log format that no c
 ## What the model corrected
 
 - 40 seeds passed at once, but 22 of 2,400 runs differed after the redeliveries. The original had refused a load id after the backup, and the restored store accepted it.
-  The replay now ends by cancelling refused load ids.
+  The replay now ends by cancelling refused load ids. 2,400 runs then passed, as did 400 that replay the whole log by time.
 - 33 runs failed on a rollback that had started under event time, committed after the policy was turned off, and kept a dated update. Its replay fails with an error, and the generator no longer produces it.
 - A replay by time must start after the last policy change that the backup has. Otherwise undated loads meet a segment with event time, and dated ones meet a later version that has ended the earlier events. This one came from reasoning.
 

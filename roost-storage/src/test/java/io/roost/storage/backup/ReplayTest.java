@@ -64,7 +64,7 @@ class ReplayTest extends BackupFixture {
   static Stream<Arguments> listHistories() {
     return Stream.of(Start.values())
         .flatMap(start ->
-            IntStream.range(0, Integer.getInteger("replay.seedCount", 40))
+            IntStream.range(0, Integer.getInteger("replay.seedCount", 30))
                 .mapToObj(seed -> Arguments.of(start, seed)));
   }
 

@@ -30,7 +30,9 @@ final class Replayer {
   /** How the loads that the backup lacks are selected. */
   enum Start {
     BY_VERSION,
-    BY_TIME
+    BY_TIME,
+    /** By time, at the first load of the log. */
+    BY_EARLIER_TIME
   }
 
   private static final LoadOptions OPTIONS =
@@ -93,7 +95,7 @@ final class Replayer {
       RestoredSegment row = table.get(load.segment());
       if (row != null && isRestored(load, row)) {
         selected.removeIf(earlier -> earlier.segment().equals(load.segment()));
-      } else if (start == Start.BY_VERSION
+      } else if (start != Start.BY_TIME
           || !load.time().isBefore(row == null ? backupTime : row.replayFrom())) {
         selected.add(load);
       }
@@ -119,7 +121,7 @@ final class Replayer {
           client.freezeOperand(segment, operand, translateVersion(operand, version), options);
       case Addition addition -> {
         sendChange(segment, addition, options.loadId());
-        if (start == Start.BY_TIME) {
+        if (start != Start.BY_VERSION) {
           sendChange(segment, new Addition(addition.ids(), addition.asOf(), false), load.loadId());
         }
       }
