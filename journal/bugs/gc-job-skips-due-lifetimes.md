@@ -7,6 +7,8 @@ A collector now stores a segment's next deadline as the empty key `gc/<segment>/
 Auditing every segment in each job was the alternative: at the audit's 300 requests a second, a million segments would take hours.
 
 The cost is one key for each segment with update ids or an expiry, written again when it passes.
-A segment gets its first mark when a collector reads its pointer, as it does to delete a replaced version. One that has been idle since an upgrade or a restore, or has only one version, still waits for an audit.
+A segment gets its first mark when a collector reads its pointer, as it does to delete a replaced version. My first fix stopped there, and the tester's script still failed,
+because its update retention ended before that. A policy change of either lifetime now writes a mark that is due at once.
+A segment that has been idle since an upgrade or a restore, or has only one version, still waits for an audit.
 
 Test: `LargeCollectionTest.aNewCollectorReachesEveryIdleSegmentWhoseLifetimeHasEnded`.

@@ -18,6 +18,7 @@ import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.gc.CollectorAction.Kind;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.DueMark;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.SnapshotReference;

@@ -7,6 +7,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.ChangeSet;
+import io.roost.storage.metadata.DueMark;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;

@@ -4,11 +4,13 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.Backoff;
 import io.roost.storage.evidence.VerifiedPointer;
+import io.roost.storage.metadata.DueMark;
 import io.roost.storage.metadata.ExpiryMark;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.RevisedPolicy;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,12 @@ final class PolicyChange {
     if (next.policy().expiresSegment() && !pointer.policy().expiresSegment()) {
       // A collector that reads the new policy must not find the mark of an earlier expiry.
       publisher.store.delete(ExpiryMark.getKey(publisher.segment));
+    }
+    if ((next.policy().expiresSegment() && !next.policy().equals(pointer.policy()))
+        || !next.policy().updateRetention().equals(pointer.policy().updateRetention())) {
+      // After another version, nothing else shows a new collector that the policy has changed.
+      publisher.store.put(
+          new DueMark(publisher.segment, 0).getKey(), new byte[0], WriteCondition.NONE);
     }
     RevisedPolicy previous = sentPolicy;
     sentPolicy = next.settings().revisedPolicy();

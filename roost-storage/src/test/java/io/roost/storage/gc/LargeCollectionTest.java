@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Collections with more segments than one of them audits. */
 class LargeCollectionTest extends StorageFixture {
@@ -54,8 +56,9 @@ class LargeCollectionTest extends StorageFixture {
     assertThat(listKeys("gc/")).isEmpty();
   }
 
-  @Test
-  void aNewCollectorReachesEveryIdleSegmentWhoseLifetimeHasEnded() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aNewCollectorReachesEveryIdleSegmentWhoseLifetimeHasEnded(int collectionCount) {
     IntStream.range(0, SEGMENT_COUNT)
         .forEach(index -> publisher.publishSegment("s" + index, IdSet.of(1)));
     for (int index = 0; index < 100; index++) {
@@ -67,7 +70,7 @@ class LargeCollectionTest extends StorageFixture {
       publisher.addIds("s" + index, IdSet.of(2), LoadOptions.DEFAULT);
     }
     // The second collection deletes the replaced versions, after which every segment is idle.
-    runCollections(3);
+    runCollections(collectionCount);
     time.sleep(Duration.ofDays(2));
 
     assertThat(createCollector(store).collectGarbage().actions())

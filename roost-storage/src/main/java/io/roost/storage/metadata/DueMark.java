@@ -1,6 +1,5 @@
-package io.roost.storage.gc;
+package io.roost.storage.metadata;
 
-import io.roost.storage.metadata.RetentionMark;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -12,22 +11,22 @@ import java.util.regex.Pattern;
  *
  * @param epochSecond on the store's clock
  */
-record DueMark(String segment, long epochSecond) {
+public record DueMark(String segment, long epochSecond) {
   private static final Pattern KEY_PATTERN =
       Pattern.compile(RetentionMark.PREFIX + "([^/]+)/due-(0|[1-9]\\d{0,17})");
 
   /** Returns empty for any key that {@link #getKey} cannot have produced. */
-  static Optional<DueMark> parseKey(String key) {
+  public static Optional<DueMark> parseKey(String key) {
     return Optional.of(KEY_PATTERN.matcher(key))
         .filter(Matcher::matches)
         .map(match -> new DueMark(match.group(1), Long.parseLong(match.group(2))));
   }
 
-  String getKey() {
+  public String getKey() {
     return RetentionMark.getSegmentPrefix(segment) + "due-" + epochSecond;
   }
 
-  boolean hasPassed(Instant storeTime) {
+  public boolean hasPassed(Instant storeTime) {
     return epochSecond <= storeTime.getEpochSecond();
   }
 
@@ -35,7 +34,7 @@ record DueMark(String segment, long epochSecond) {
    * Returns whether this mark can stand for {@code next}. One that is early costs one read, unless
    * it has passed: every collection would then repeat that read.
    */
-  boolean coversMark(DueMark next, Instant storeTime) {
+  public boolean coversMark(DueMark next, Instant storeTime) {
     return hasPassed(storeTime) ? next.hasPassed(storeTime) : epochSecond <= next.epochSecond;
   }
 }
