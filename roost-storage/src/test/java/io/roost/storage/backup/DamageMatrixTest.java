@@ -334,7 +334,13 @@ class DamageMatrixTest extends BackupFixture {
   private static ObjectStore damageKey(
       ObjectStore target, String key, Damage damage, ObjectStore old) {
     switch (damage) {
-      case CORRUPT -> invertBit(target, key);
+      case CORRUPT -> {
+        if (target.get(key).orElseThrow().content().length == 0) {
+          target.put(key, new byte[1], WriteCondition.NONE);
+        } else {
+          invertBit(target, key);
+        }
+      }
       case MISSING -> target.delete(key);
       case OLD -> target.put(key, old.get(key).orElseThrow().content(), WriteCondition.NONE);
       case UNREADABLE -> {
