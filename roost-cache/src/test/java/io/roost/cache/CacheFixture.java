@@ -43,6 +43,7 @@ final class CacheFixture implements RangeFetcher {
   boolean refusesPrefetch;
   int readCount;
   long readBytes;
+  int maxReadBytes;
   CompletableFuture<FetchedRange> lastRead;
   final List<Double> expectedHitsByRead = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -162,6 +163,10 @@ final class CacheFixture implements RangeFetcher {
     IntStream.range(0, tickCount).forEach(_ -> runMaintenance());
   }
 
+  int getTaskCount() {
+    return tasks.size();
+  }
+
   void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
@@ -184,6 +189,7 @@ final class CacheFixture implements RangeFetcher {
     readCount++;
     expectedHitsByRead.add(expectedHits);
     readBytes += length;
+    maxReadBytes = Math.max(maxReadBytes, length);
     MemorySegment bytes = MemorySegment.ofArray(objects.get(objectKey)).asSlice(offset, length);
     lastRead =
         CompletableFuture.supplyAsync(

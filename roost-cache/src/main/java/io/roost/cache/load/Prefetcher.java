@@ -197,7 +197,7 @@ public final class Prefetcher {
     int maxGapBytes = readsBlock ? blockLength : 0;
     int firstEntry = findRangeEnd(table, entry, -1, maxGapBytes, isReadable, isSelected);
     int lastEntry = findRangeEnd(table, entry, 1, maxGapBytes, isReadable, isSelected);
-    if (table.getRangeLength(firstEntry, lastEntry) > RangeFetcher.MAX_LENGTH) {
+    while (table.getRangeLength(firstEntry, lastEntry) > RangeFetcher.MAX_LENGTH) {
       if (lastEntry > entry) {
         lastEntry--;
       } else {

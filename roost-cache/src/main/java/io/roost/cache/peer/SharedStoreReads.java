@@ -55,8 +55,13 @@ final class SharedStoreReads {
       this.key = getFirstKey(request.getOffset()) + Integer.toUnsignedLong(++lastSequence);
     }
 
+    /** Never throws, because other requests may already wait for {@link #result}. */
     void start() {
-      RangeFutures.forwardResult(store.readRange(request), result);
+      try {
+        RangeFutures.forwardResult(store.readRange(request), result);
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(failure);
+      }
     }
 
     /** Returns the bytes of {@code part}. The read must have succeeded. */

@@ -159,6 +159,7 @@ final class FillFleet {
     boolean isUnreachable;
     boolean isOverloaded;
     boolean corruptsReplies;
+    boolean throwsOnStoreRead;
 
     Reader(Member member, long maxRetainedBytes) {
       this.member = member;
@@ -170,6 +171,9 @@ final class FillFleet {
               new PageSource() {
                 @Override
                 public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+                  if (throwsOnStoreRead) {
+                    throw new IllegalArgumentException("injected failure");
+                  }
                   return store.readRange(request);
                 }
 

@@ -66,6 +66,18 @@ final class PeerPageSourceTest {
   }
 
   @Test
+  void aStoreReadThatThrowsFailsAndIsNotShared() {
+    var fleet = new FillFleet(1, THREE_BY_RANGE, RETAINED_BYTES, 1);
+    Reader reader = fleet.readers.getFirst();
+    reader.throwsOnStoreRead = true;
+    assertThat(reader.source.readRange(ALL_PAGES)).isCompletedExceptionally();
+
+    reader.throwsOnStoreRead = false;
+    fleet.assertResult(ALL_PAGES, reader.source.readRange(ALL_PAGES));
+    fleet.expireReads();
+  }
+
+  @Test
   void theFirstReplicaCachesWhatItReadsForAPeer() {
     var fleet = new FillFleet(6, THREE_BY_RANGE, 0, 1);
     Reader caller = fleet.readers.getFirst();
