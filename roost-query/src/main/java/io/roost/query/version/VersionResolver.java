@@ -23,9 +23,11 @@ import io.roost.storage.store.StoreRetrier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -60,6 +62,10 @@ public final class VersionResolver implements AutoCloseable {
   private final Executor evidenceExecutor;
   private final SharedReads<String, PointerRead> pointerReads;
   private final SharedReads<VersionConstraint, CatalogEntry> historyReads;
+
+  /** The number of requests for each segment that only a verified pointer read can answer. */
+  private final Map<String, Integer> verificationWaiterCounts = new ConcurrentHashMap<>();
+
   private final AtomicLong pointerReadCount = new AtomicLong();
   private final AtomicLong regressionCount = new AtomicLong();
   private final Timestamp createdAt;
@@ -313,6 +319,16 @@ public final class VersionResolver implements AutoCloseable {
         .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
   }
 
+  /** Has the segment's reads verified until this request ends, whichever request starts them. */
+  private CompletableFuture<SegmentVersion> resolveFromVerifiedRead(
+      VersionConstraint constraint, Arrival arrival) {
+    verificationWaiterCounts.merge(constraint.segment(), 1, Integer::sum);
+    return resolveFromStore(constraint, arrival)
+        .whenComplete((_, _) ->
+            verificationWaiterCounts.computeIfPresent(
+                constraint.segment(), (_, count) -> count == 1 ? null : count - 1));
+  }
+
   private void admitPointerRead() {
     if (!state.isCatalogFresh(Timestamp.read(time))) {
       fallbackBudget.acquireToken(poller.getPhase());
@@ -354,9 +370,12 @@ public final class VersionResolver implements AutoCloseable {
             .thenApply(CatalogState::requireData);
       }
     }
-    if (read.sequence() <= arrival.lastReadSequence || !read.isVerified()) {
-      // Only a verified read that was sent after the request arrived proves a version absent.
+    // Only a verified read that was sent after the request arrived proves a version absent.
+    if (read.sequence() <= arrival.lastReadSequence) {
       return resolveFromStore(constraint, arrival);
+    }
+    if (!read.isVerified()) {
+      return resolveFromVerifiedRead(constraint, arrival);
     }
     if (pointer.getVersion() == 0) {
       throw CatalogState.createNotFoundError(read.stored().toCatalogEntry());
@@ -390,6 +409,7 @@ public final class VersionResolver implements AutoCloseable {
     long version = stored.pointer().getVersion();
     if (regression == null
         && !(version >= Math.max(1, constraint.version())
+            && !verificationWaiterCounts.containsKey(segment)
             && state.isCoveredByRecentPoll(segment)
             && (version == knownBefore.version()
                 || isCurrentRecord(stored.pointer(), requestedRecord)))) {

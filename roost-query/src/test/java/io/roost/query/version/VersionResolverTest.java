@@ -426,4 +426,26 @@ class VersionResolverTest {
   private long resolveVersion(String text, RequestedVersions requested) {
     return fixture.resolveExpression(text, requested).getVersionNumber(0);
   }
+
+  @Test
+  void latestQueriesDoNotStarveAQueryForAMissingVersion() {
+    startLatestQueries();
+    var missing = startResolution("vip@999");
+    for (int i = 0; i < 3 && !missing.isDone(); i++) {
+      fixture.pendingReads.remove().run();
+    }
+    assertFailsWith(VERSION_NOT_FOUND, () -> missing.getNow(null));
+  }
+
+  /** Starts the next pointer read of {@code vip} for {@code @latest} whenever one ends. */
+  private void startLatestQueries() {
+    fixture.requestListener =
+        key -> {
+          if (key.startsWith("pointers/")) {
+            // This joins the running read too late, and so needs the next one.
+            var _ = startResolution("vip@latest");
+          }
+        };
+    var _ = startResolution("vip@latest");
+  }
 }
