@@ -21,11 +21,14 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +42,9 @@ import java.util.stream.IntStream;
  * never holds both versions, and the old one is answered through its {@link Successor}. The new
  * version is not prefetched until its derivation has ended, however that ends. The derivations of
  * one segment run in the order of their versions.
+ *
+ * <p>A derivation reserves the heap for the change sets and directories of all versions that it
+ * spans before it reads any. Until they fit, its segment waits with only its newest version.
  */
 public final class VersionDeriver {
   /** Bounds both the versions that wait for their turn and those that polls have skipped. */
@@ -46,6 +52,12 @@ public final class VersionDeriver {
 
   /** The large changes being read may take this share of the metadata budget. */
   private static final double MAX_LOADING_SHARE = 0.4;
+
+  /** The change sets and directories of running derivations may take this share of it. */
+  private static final double MAX_RESERVED_SHARE = 0.2;
+
+  /** The futures of one version's derivation, and the index of a large change. */
+  private static final int VERSION_BYTES = 8 << 10;
 
   private final SegmentCache cache;
   private final CacheController controller;
@@ -59,8 +71,14 @@ public final class VersionDeriver {
   /** The derivations in progress, oldest first. Confined to the cache thread. */
   private final Map<String, Deque<CompletableFuture<?>>> derivationsBySegment = new HashMap<>();
 
-  /** The heap of the large changes that are being read. Confined to the cache thread. */
-  private long loadingBytes;
+  /** The versions that wait for heap, in order of arrival. Confined to the cache thread. */
+  private final SequencedMap<String, SegmentVersion> waitingVersions = new LinkedHashMap<>();
+
+  /** The heap of the large changes that are being read. */
+  private final AtomicLong loadingBytes = new AtomicLong();
+
+  /** The sum of {@link #estimateHeapBytes} over the running derivations. */
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   /**
    * Creates a deriver.
@@ -102,20 +120,53 @@ public final class VersionDeriver {
     return derivedBytes.sum();
   }
 
+  /** Returns the heap that running derivations hold outside the cache's index. */
+  public long getHeapBytes() {
+    return loadingBytes.get() + reservedBytes.get();
+  }
+
   private void queueDerivation(SegmentVersion version) {
-    CachedVersion known = controller.index.findVersion(version);
-    if (known != null && known.isDerivationStarted) {
-      return;
-    }
-    var queue = derivationsBySegment.getOrDefault(version.segment(), new ArrayDeque<>());
-    if (!ChangeSet.isWrittenFor(version, 0)
-        || queue.size() == MAX_VERSION_GAP
-        || !hasCachedPredecessor(version)) {
+    if (!ChangeSet.isWrittenFor(version, 0)) {
       controller.loadNewVersion(version);
       return;
     }
+    waitingVersions.merge(
+        version.segment(),
+        version,
+        (waiting, next) -> next.version() >= waiting.version() ? next : waiting);
+    startWaitingDerivations();
+  }
+
+  private void startWaitingDerivations() {
+    while (!waitingVersions.isEmpty()) {
+      SegmentVersion version = waitingVersions.pollFirstEntry().getValue();
+      if (!tryStartDerivation(version)) {
+        waitingVersions.putFirst(version.segment(), version);
+        return;
+      }
+    }
+  }
+
+  /** Returns false if {@code version} must wait for the heap of a running derivation. */
+  private boolean tryStartDerivation(SegmentVersion version) {
+    CachedVersion known = controller.index.findVersion(version);
+    if (known != null && known.isDerivationStarted) {
+      return true;
+    }
+    var queue = derivationsBySegment.getOrDefault(version.segment(), new ArrayDeque<>());
+    if (queue.size() == MAX_VERSION_GAP || !hasCachedPredecessor(version)) {
+      controller.loadNewVersion(version);
+      return true;
+    }
+    long heapBytes = estimateHeapBytes(version);
+    if (reservedBytes.get() > 0
+        && reservedBytes.get() + heapBytes
+            > MAX_RESERVED_SHARE * controller.metadataBudget.getLimitBytes()) {
+      return false;
+    }
     CompletableFuture<?> derivation =
         deriveVersion(version, queue.isEmpty() ? CompletableFuture.allOf() : queue.getLast());
+    reservedBytes.addAndGet(heapBytes);
     queue.add(derivation);
     derivationsBySegment.put(version.segment(), queue);
     var _ =
@@ -124,8 +175,31 @@ public final class VersionDeriver {
           if (queue.isEmpty()) {
             derivationsBySegment.remove(version.segment());
           }
+          reservedBytes.addAndGet(-heapBytes);
           controller.loadNewVersion(version);
+          startWaitingDerivations();
         });
+    return true;
+  }
+
+  /** Returns the heap for {@code version} and the skipped versions that its derivation follows. */
+  private long estimateHeapBytes(SegmentVersion version) {
+    long versionCount = 1;
+    for (CachedVersion cached = controller.index.findNewest(version.segment());
+        cached != null;
+        cached = cached.older) {
+      long gap = version.version() - cached.version.version();
+      if (gap > 0 && gap <= MAX_VERSION_GAP) {
+        versionCount = gap;
+        if (cached.isDerivationStarted) {
+          break;
+        }
+      }
+    }
+    return versionCount
+        * (VERSION_BYTES
+            + (long) Integer.BYTES * ChangeSet.getMaxIdCount(version)
+            + version.object().directoryLength());
   }
 
   /** Returns a future that completes normally, on the cache thread and after {@code previous}. */
@@ -231,14 +305,15 @@ public final class VersionDeriver {
 
   private CompletableFuture<InvertedIds> loadBlocks(SegmentVersion version, List<Block> blocks) {
     long byteCount = ChangeBlockLoader.countIds(blocks) * Integer.BYTES;
-    if (loadingBytes + byteCount > MAX_LOADING_SHARE * controller.metadataBudget.getLimitBytes()) {
+    if (loadingBytes.get() + byteCount
+        > MAX_LOADING_SHARE * controller.metadataBudget.getLimitBytes()) {
       return CompletableFuture.failedFuture(
           new RoostException(
               ErrorCode.OVERLOADED, "the metadata budget lacks " + byteCount + " bytes"));
     }
     CompletableFuture<InvertedIds> ids = blockLoader.loadIds(version, blocks);
-    loadingBytes += byteCount;
-    return ids.whenCompleteAsync((_, _) -> loadingBytes -= byteCount, cacheThread);
+    loadingBytes.addAndGet(byteCount);
+    return ids.whenCompleteAsync((_, _) -> loadingBytes.addAndGet(-byteCount), cacheThread);
   }
 
   /** Derives the pages that lie in the chunks {@code keys}. Runs on the worker. */

@@ -158,6 +158,42 @@ final class VersionDeriverTest {
     assertAnswers(random);
   }
 
+  /** One segment's 16 versions reserve about a sixth of the share of derivations. */
+  @Test
+  void aBacklogOfManySegmentsIsDerivedWithinItsHeapShare() {
+    var random = new SplittableRandom(1);
+    SegmentVersion base = addVersion(createSpreadIds(random, 100_000));
+    List<SegmentVersion> firstVersions =
+        IntStream.range(0, 24).mapToObj(i -> fixture.copyObject("list" + i, 1, base)).toList();
+    for (SegmentVersion version : firstVersions) {
+      var _ = fixture.applyRate(version, 1000);
+    }
+    fixture.runTicks(10);
+    List<SegmentVersion> latestVersions = new ArrayList<>(firstVersions);
+    for (int number = 2; number <= 17; number++) {
+      RoaringBitmap change = createSpreadIds(random, 3);
+      SegmentVersion template = publishChange(change);
+      latestVersions.replaceAll(previous -> {
+        SegmentVersion next =
+            fixture.copyObject(previous.segment(), previous.version() + 1, template);
+        changeSets.put(next, new ChangeSet(previous, InvertedIds.of(change.stream())));
+        return next;
+      });
+    }
+    List<Long> startedCounts = new ArrayList<>();
+    deriver.setListener(
+        _ -> startedCounts.add(latestVersions.stream().filter(fixture.cache::hasVersion).count()));
+    fixture.readBytes = 0;
+
+    latestVersions.forEach(deriver::onNewVersion);
+    fixture.runTasks();
+
+    assertThat(startedCounts).hasSize(24 * 16);
+    assertThat(startedCounts.getFirst()).isLessThanOrEqualTo(6);
+    assertThat(latestVersions).allMatch(latest -> countEqualCopies(latest) == countPages(latest));
+    assertThat(fixture.readBytes).isLessThan(24L * 17 * base.object().directoryLength());
+  }
+
   @Test
   void aVersionWithoutAChangeSetIsPrefetched() {
     var random = new SplittableRandom(1);

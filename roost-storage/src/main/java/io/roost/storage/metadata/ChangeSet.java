@@ -23,9 +23,12 @@ public record ChangeSet(SegmentVersion base, InvertedIds ids) implements ChangeR
 
   /** Returns whether a change of {@code idCount} ids to {@code base} gets a change set. */
   public static boolean isWrittenFor(SegmentVersion base, long idCount) {
-    int length = base.object().length();
-    return length > MIN_OBJECT_LENGTH
-        && idCount <= Math.min(MAX_ID_COUNT, length / MIN_OBJECT_BYTES_PER_ID);
+    return base.object().length() > MIN_OBJECT_LENGTH && idCount <= getMaxIdCount(base);
+  }
+
+  /** Returns the most ids that a change set for {@code base} can hold. */
+  public static int getMaxIdCount(SegmentVersion base) {
+    return Math.min(MAX_ID_COUNT, base.object().length() / MIN_OBJECT_BYTES_PER_ID);
   }
 
   public static String getKey(String objectKey) {
