@@ -4,14 +4,29 @@ import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
 import io.roost.cache.policy.Announcements;
 import io.roost.cache.policy.Announcements.Operand;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.protocol.placement.LocalAssignment.Role;
 import io.roost.storage.SegmentVersion;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Applies {@link Announcements} to a cache, and measures their progress. Thread-safe. */
+/**
+ * Applies {@link Announcements} to a cache, and measures their progress. Thread-safe.
+ *
+ * <p>Both visit every page of a target. So all requests for a target share its next visit, and the
+ * cache thread's queue holds one visit at a time, which is the most that a miss waits for.
+ */
 public final class CacheWarmer {
+  private static final int MAX_QUEUED_TARGET_COUNT = 4096;
+
   /** An announced version. Unless it is pinned, the announcement passes on to newer ones. */
   public record Target(SegmentVersion version, boolean isPinned) {
     private Operand toOperand() {
@@ -36,35 +51,128 @@ public final class CacheWarmer {
     }
   }
 
+  /** What the requests for one target need from its next visit. */
+  private static final class Visit {
+    /** The duration of the longest announcement, or 0 if there is none. */
+    int announcedSeconds;
+
+    final Set<CompletableFuture<Progress>> measurements =
+        Collections.newSetFromMap(new IdentityHashMap<>(1));
+  }
+
   private final SegmentCache cache;
   private final CacheController controller;
+
+  // Guarded by this, like the fields of each queued visit.
+  private final SequencedMap<Target, Visit> visits = new LinkedHashMap<>();
+  private boolean isVisitScheduled;
 
   public CacheWarmer(SegmentCache cache) {
     this.cache = cache;
     controller = cache.controller;
   }
 
-  /** Counts {@code targets} as probed for {@code seconds}, and starts to load them. */
-  public void announceSend(List<Target> targets, int seconds) {
-    cache.cacheThread.execute(() -> {
-      for (Target target : targets) {
-        controller.ranker.announcements.addOperand(target.toOperand(), seconds);
-        CachedVersion cached = findVersion(controller, target.toOperand());
-        boolean isKnown = cached != null && cached.version.version() >= target.version.version();
-        if (cached != null && isKnown) {
-          controller.versions.rateVersion(cached);
-        } else if (controller.index.getRole(target.version) == Role.REPLICA) {
-          controller.versions.rateVersion(controller.versions.getOrAddVersion(target.version));
-        }
-      }
-      controller.versions.prefetcher.startReads();
-    });
+  /**
+   * Counts {@code targets} as probed for {@code seconds}, and starts to load them.
+   *
+   * @throws RoostException {@code overloaded} if too many other targets are queued
+   */
+  public synchronized void announceSend(List<Target> targets, int seconds) {
+    checkCapacity(targets);
+    for (Target target : targets) {
+      Visit visit = queueVisit(target);
+      visit.announcedSeconds = Math.max(visit.announcedSeconds, seconds);
+    }
   }
 
-  public CompletableFuture<Progress> measureProgress(List<Target> targets) {
-    return CompletableFuture.supplyAsync(
-        () -> targets.stream().map(this::measureTarget).reduce(Progress.NONE, Progress::add),
-        cache.cacheThread);
+  /**
+   * Returns the total progress of {@code targets}. Cancelling the future drops its queued work.
+   *
+   * @throws RoostException {@code overloaded} if too many other targets are queued
+   */
+  public synchronized CompletableFuture<Progress> measureProgress(List<Target> targets) {
+    checkCapacity(targets);
+    var result = new CompletableFuture<Progress>();
+    CompletableFuture<Progress> total = CompletableFuture.completedFuture(Progress.NONE);
+    for (Target target : targets) {
+      var measurement = new CompletableFuture<Progress>();
+      queueVisit(target).measurements.add(measurement);
+      total = total.thenCombine(measurement, Progress::add);
+      var _ = result.handle((_, _) -> removeMeasurement(target, measurement));
+    }
+    var _ =
+        total.handle((progress, failure) ->
+            failure == null ? result.complete(progress) : result.completeExceptionally(failure));
+    return result;
+  }
+
+  private void checkCapacity(List<Target> targets) {
+    long newCount = targets.stream().filter(target -> !visits.containsKey(target)).count();
+    if (visits.size() + newCount > MAX_QUEUED_TARGET_COUNT) {
+      throw new RoostException(
+          ErrorCode.OVERLOADED,
+          "More than " + MAX_QUEUED_TARGET_COUNT + " versions are queued for warming");
+    }
+  }
+
+  private Visit queueVisit(Target target) {
+    if (!isVisitScheduled) {
+      isVisitScheduled = true;
+      cache.cacheThread.execute(this::runNextVisit);
+    }
+    return visits.computeIfAbsent(target, _ -> new Visit());
+  }
+
+  /** Returns whether {@code measurement} was still queued. */
+  @SuppressWarnings("UndefinedEquals") // measurements compares by identity.
+  private synchronized boolean removeMeasurement(
+      Target target, CompletableFuture<Progress> measurement) {
+    Visit visit = visits.get(target);
+    if (visit == null || !visit.measurements.remove(measurement)) {
+      return false;
+    }
+    if (visit.measurements.isEmpty() && visit.announcedSeconds == 0) {
+      visits.remove(target);
+    }
+    return true;
+  }
+
+  private void runNextVisit() {
+    Map.Entry<Target, Visit> next;
+    synchronized (this) {
+      next = visits.pollFirstEntry();
+      isVisitScheduled = next != null;
+    }
+    if (next == null) {
+      return;
+    }
+    Visit visit = next.getValue();
+    try {
+      if (visit.announcedSeconds > 0) {
+        announceTarget(next.getKey(), visit.announcedSeconds);
+      }
+      if (!visit.measurements.isEmpty()) {
+        Progress progress = measureTarget(next.getKey());
+        visit.measurements.forEach(measurement -> measurement.complete(progress));
+      }
+    } catch (RuntimeException failure) {
+      visit.measurements.forEach(measurement -> measurement.completeExceptionally(failure));
+      throw failure;
+    } finally {
+      cache.cacheThread.execute(this::runNextVisit);
+    }
+  }
+
+  private void announceTarget(Target target, int seconds) {
+    controller.ranker.announcements.addOperand(target.toOperand(), seconds);
+    CachedVersion cached = findVersion(controller, target.toOperand());
+    boolean isKnown = cached != null && cached.version.version() >= target.version.version();
+    if (cached != null && isKnown) {
+      controller.versions.rateVersion(cached);
+    } else if (controller.index.getRole(target.version) == Role.REPLICA) {
+      controller.versions.rateVersion(controller.versions.getOrAddVersion(target.version));
+    }
+    controller.versions.prefetcher.startReads();
   }
 
   /** Reports the announced probes, and ends announcements. */

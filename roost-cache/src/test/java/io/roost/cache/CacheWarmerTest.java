@@ -1,12 +1,14 @@
 package io.roost.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.Page;
 import io.roost.cache.CacheWarmer.Progress;
 import io.roost.cache.CacheWarmer.Target;
 import io.roost.protocol.placement.SegmentLoad;
 import io.roost.storage.SegmentVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -79,6 +81,33 @@ class CacheWarmerTest {
 
     fixture.runTicks(200);
     assertThat(fixture.listCachedKeys(next)).hasSizeLessThan(pageCount / 4);
+  }
+
+  @Test
+  void aBacklogOfRequestsTakesOneTaskOfTheCacheThread() {
+    List<Target> targets = List.of(new Target(audience, false));
+    List<CompletableFuture<Progress>> measurements = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      warmer.announceSend(targets, 60);
+      measurements.add(warmer.measureProgress(targets));
+    }
+    assertThat(fixture.getTaskCount()).isOne();
+
+    fixture.runTasks();
+    assertThat(measurements).allMatch(progress -> progress.resultNow().isLoading());
+  }
+
+  @Test
+  void refusesTargetsBeyondTheQueueLimitUntilTheirRequestIsCancelled() {
+    CompletableFuture<Progress> backlog =
+        warmer.measureProgress(
+            copySegments("queued", 4096).stream().map(next -> new Target(next, false)).toList());
+    List<Target> targets = List.of(new Target(audience, false));
+    assertThatThrownBy(() -> warmer.announceSend(targets, 60)).hasMessageContaining("4096");
+
+    backlog.cancel(false);
+    warmer.announceSend(targets, 60);
+    assertThat(measureProgress(targets).isLoading()).isTrue();
   }
 
   @Test

@@ -15,13 +15,13 @@ import io.roost.protocol.RequestContext;
 import io.roost.protocol.WarmStatus;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.wire.Requests;
+import io.roost.query.admission.Cancellation;
 import io.roost.query.version.RequestedVersions;
 import io.roost.reader.fleet.FleetDriver;
 import io.roost.storage.SegmentVersion;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -119,21 +119,28 @@ public final class WarmService {
       List<Target> targets, int seconds, Duration wait) {
     byte[] message = encodeMessage(targets, seconds, wait);
     Assignment assignment = fleet.getAssignment().getAssignment();
+    // A refusal by this reader's cache comes before any peer is asked.
+    CompletableFuture<Progress> localCall = warmCache(targets, seconds, wait);
     Stream<CompletableFuture<Progress>> peerCalls =
         Stream.of(assignment.serving(), assignment.target())
             .flatMap(placement -> placement.topology().getMembers().stream())
             .filter(member -> !member.id().equals(fleet.getSelf().id()))
             .distinct()
             .map(member -> sendMessage(member, message, wait.multipliedBy(3).dividedBy(2)));
-    List<CompletableFuture<Optional<Progress>>> calls =
-        Stream.concat(peerCalls, Stream.of(warmCache(targets, seconds, wait)))
-            .map(call -> call.handle((progress, _) -> Optional.ofNullable(progress)))
-            .toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
-          List<Progress> replies = calls.stream().flatMap(call -> call.join().stream()).toList();
-          return computeStatus(targets, replies, calls.size());
-        });
+    List<CompletableFuture<Progress>> calls =
+        Stream.concat(peerCalls, Stream.of(localCall)).toList();
+    CompletableFuture<WarmStatus> status =
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> {
+              List<Progress> replies =
+                  calls.stream()
+                      .filter(call -> !call.isCompletedExceptionally())
+                      .map(CompletableFuture::resultNow)
+                      .toList();
+              return computeStatus(targets, replies, calls.size());
+            });
+    Cancellation.onCancel(status, () -> calls.forEach(Cancellation::cancel));
+    return status;
   }
 
   /** A member that did not answer is assumed to have an average share, and none of it cached. */
@@ -167,30 +174,35 @@ public final class WarmService {
   }
 
   private CompletableFuture<Progress> sendMessage(Member member, byte[] message, Duration timeout) {
-    return pool.getEndpoint(member)
-        .sendWhileResponsive(Requests.createPeerMessage(message), timeout)
-        .thenApply(ByteBuffer::wrap)
-        .thenApply(reply -> new Progress(reply.getLong(), reply.getLong(), reply.get() != 0));
+    CompletableFuture<byte[]> call =
+        pool.getEndpoint(member).sendWhileResponsive(Requests.createPeerMessage(message), timeout);
+    return Cancellation.linkSource(
+        call.thenApply(ByteBuffer::wrap)
+            .thenApply(reply -> new Progress(reply.getLong(), reply.getLong(), reply.get() != 0)),
+        call);
   }
 
   private CompletableFuture<Progress> warmCache(List<Target> targets, int seconds, Duration wait) {
     warmer.announceSend(targets, seconds);
+    CompletableFuture<Progress> measurement = warmer.measureProgress(targets);
     if (!waitPermits.tryAcquire()) {
-      return warmer.measureProgress(targets);
+      return measurement;
     }
-    // A cancelled copy still releases the permit.
-    return pollProgress(targets, Deadline.after(wait))
-        .whenComplete((_, _) -> waitPermits.release())
-        .copy();
+    CompletableFuture<Progress> result = pollProgress(measurement, targets, Deadline.after(wait));
+    var _ = result.whenComplete((_, _) -> waitPermits.release());
+    return result;
   }
 
-  private CompletableFuture<Progress> pollProgress(List<Target> targets, Deadline deadline) {
-    return warmer
-        .measureProgress(targets)
-        .thenCompose(progress ->
+  /** Repeats {@code measurement} until the load ends, or the returned future is cancelled. */
+  private CompletableFuture<Progress> pollProgress(
+      CompletableFuture<Progress> measurement, List<Target> targets, Deadline deadline) {
+    return Cancellation.composeStages(
+        measurement,
+        progress ->
             progress.isLoading() && !deadline.isExpired(System.nanoTime())
-                ? CompletableFuture.completedFuture(deadline)
-                    .thenComposeAsync(_ -> pollProgress(targets, deadline), POLL_EXECUTOR)
+                ? Cancellation.composeStages(
+                    CompletableFuture.supplyAsync(() -> deadline, POLL_EXECUTOR),
+                    _ -> pollProgress(warmer.measureProgress(targets), targets, deadline))
                 : CompletableFuture.completedFuture(progress));
   }
 }
