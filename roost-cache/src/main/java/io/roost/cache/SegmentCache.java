@@ -349,6 +349,11 @@ public final class SegmentCache {
     cacheThread.execute(() -> {});
   }
 
+  /** Limits the heap of the index. The next {@link #runMaintenance} evicts the excess. */
+  public void setMetadataLimit(long byteCount) {
+    controller.metadataBudget.setLimitBytes(byteCount);
+  }
+
   /**
    * Makes reads longer while the store limits their number. {@code rateLimits} maps an object key
    * to its reads per second, or to infinity.

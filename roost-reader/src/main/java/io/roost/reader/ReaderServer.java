@@ -17,9 +17,11 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.AdmissionController;
 import io.roost.query.admission.BackgroundShare;
+import io.roost.query.admission.Budget;
 import io.roost.query.admission.Overload;
 import io.roost.query.check.CheckEngine;
 import io.roost.query.fetch.FetchScheduler;
+import io.roost.query.memory.HeapBudget;
 import io.roost.query.memory.MemoryMonitor;
 import io.roost.query.memory.MemoryPlan;
 import io.roost.query.scan.ScanService;
@@ -35,6 +37,7 @@ import io.roost.reader.fleet.FleetSettings;
 import io.roost.reader.fleet.FleetStore;
 import io.roost.reader.fleet.PeerMessenger;
 import io.roost.reader.fleet.SystemScheduler;
+import io.roost.reader.fleet.planner.Planner;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
 import io.roost.reader.net.StallSampler;
@@ -153,9 +156,11 @@ public final class ReaderServer implements AutoCloseable {
             Thread.ofPlatform().name("roost-fleet-store").daemon().factory());
     closeActions.push(fleetStoreThreads::shutdownNow);
     var fleetScheduler = new SystemScheduler();
+    var fleetSettings =
+        FleetSettings.create(settings.createMember(listener.getPort()), memory.cacheBytes());
     var fleet =
         new FleetDriver(
-            FleetSettings.create(settings.createMember(listener.getPort()), memory.cacheBytes()),
+            fleetSettings,
             fleetScheduler,
             new PeerMessenger(peerConnections),
             new FleetStore(fleetStore, fleetStoreThreads, VirtualThreads::startThread));
@@ -180,13 +185,6 @@ public final class ReaderServer implements AutoCloseable {
         new SegmentCache(
             CacheSettings.of(memory.cacheBytes(), memory.getCacheMetadataBytes()),
             disk.wrapSource(fills.getPageSource(), /* writesThrough= */ true));
-    scheduleTask(
-        "roost-maintenance",
-        Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS),
-        () -> {
-          cache.runMaintenance();
-          fills.runMaintenance();
-        });
     var memoryMonitor = new MemoryMonitor(memory, cache);
     closeActions.push(memoryMonitor::close);
     ExecutorService deriverThread =
@@ -240,6 +238,22 @@ public final class ReaderServer implements AutoCloseable {
             ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
       }
     });
+    var heap = new HeapBudget(memory.heapBytes());
+    heap.addFixedHolder(resolver::getHeapBytes);
+    heap.addFixedHolder(deriver::getHeapBytes);
+    heap.addFixedHolder(listener::getRetainedBytes);
+    heap.addFixedHolder(
+        () -> (long) settings.getBytesPerConnection() * listener.getConnectionCount());
+    heap.addFixedHolder(() -> fleet.isPlanner() ? estimateRateBytes(fleetSettings, resolver) : 0);
+    addElasticBudgets(heap, memory, admission, checks, cache);
+    scheduleTask(
+        "roost-maintenance",
+        Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS),
+        () -> {
+          heap.updateLimits();
+          cache.runMaintenance();
+          fills.runMaintenance();
+        });
     int scanThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var scans =
         new ScanService(
@@ -312,6 +326,33 @@ public final class ReaderServer implements AutoCloseable {
         monitor,
         memoryMonitor,
         background);
+  }
+
+  private static long estimateRateBytes(FleetSettings settings, VersionResolver resolver) {
+    return Math.min(
+        settings.rateHeapBytes(),
+        (long) Planner.RATED_SEGMENT_BYTES * resolver.getStatistics().segmentCount());
+  }
+
+  /** Checks shrink last. At its minimum, each budget still admits its largest request. */
+  private static void addElasticBudgets(
+      HeapBudget heap,
+      MemoryPlan memory,
+      AdmissionController admission,
+      CheckEngine checks,
+      SegmentCache cache) {
+    long metadataBytes = memory.getCacheMetadataBytes();
+    Budget checkHeap = admission.getCheckBudget();
+    long expressionBytes = memory.getCheckHeapBytes() - checkHeap.getLimitBytes();
+    heap.addElasticBudget(admission.getMaxScanHeapBytes(), 1.0 / 3, admission::scaleScanHeap);
+    heap.addElasticBudget(
+        metadataBytes + expressionBytes,
+        1.0 / 8,
+        share -> {
+          cache.setMetadataLimit((long) (share * (double) metadataBytes));
+          checks.scaleExpressionBytes(share);
+        });
+    heap.addElasticBudget(checkHeap.getLimitBytes(), 1.0 / 3, checkHeap::scaleLimits);
   }
 
   private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {

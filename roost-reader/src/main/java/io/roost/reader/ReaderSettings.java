@@ -90,13 +90,17 @@ public record ReaderSettings(
     }
   }
 
+  /** Returns the heap of an idle connection. */
+  int getBytesPerConnection() {
+    return tlsContext == null ? CONNECTION_HEAP_BYTES : TLS_CONNECTION_HEAP_BYTES;
+  }
+
   /** Connections may retain half of the network memory. Peers and the allocator need the rest. */
   Listener.Settings getListenerSettings() {
-    int connectionBytes = tlsContext == null ? CONNECTION_HEAP_BYTES : TLS_CONNECTION_HEAP_BYTES;
     return new Listener.Settings(
         DescriptorLimit.readProcessLimit()
             .limitConnectionCount(
-                (int) (memory.getConnectionHeapBytes() / connectionBytes),
+                (int) (memory.getConnectionHeapBytes() / getBytesPerConnection()),
                 RESERVED_DESCRIPTOR_COUNT),
         memory.networkBytes() / 2 / eventLoopCount,
         tlsContext);

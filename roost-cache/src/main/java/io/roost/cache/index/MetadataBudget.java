@@ -15,7 +15,7 @@ public final class MetadataBudget {
   /** One part in this many of the budget may hold whole directories. */
   private static final int DIRECTORY_DIVISOR = 10;
 
-  private final long limitBytes;
+  private volatile long limitBytes;
   private final AtomicLong recordBytes = new AtomicLong();
   private volatile long directoryBytes;
   private volatile long reservedBytes;
@@ -26,6 +26,10 @@ public final class MetadataBudget {
 
   public long getLimitBytes() {
     return limitBytes;
+  }
+
+  public void setLimitBytes(long limitBytes) {
+    this.limitBytes = limitBytes;
   }
 
   public long getUsedBytes() {

@@ -18,7 +18,6 @@ import io.roost.protocol.RoostException;
 import io.roost.protocol.TaggedVersion;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -289,16 +288,18 @@ public final class RequestFrame {
 
   /** Returns the ranges of COUNT, or throws {@code invalid_argument} unless they ascend. */
   public List<IdRange> getRanges() {
-    List<IdRange> ranges = new ArrayList<>();
     ByteBuf body = sliceBody();
+    // A waiting request retains the list, and an object for each range would take four times this.
+    int[] bounds = new int[body.readableBytes() / Integer.BYTES];
     long minimumFrom = 0;
-    while (body.isReadable()) {
+    for (int index = 0; body.isReadable(); index += 2) {
       IdRange range = Frames.readRange(body);
       Arguments.checkRange("from", range.from(), minimumFrom, Ids.MAX_ID);
       minimumFrom = range.to() + 1;
-      ranges.add(range);
+      bounds[index] = (int) range.from();
+      bounds[index + 1] = (int) range.to();
     }
-    return ranges;
+    return new PackedRanges(bounds);
   }
 
   /** Returns the range of PAGE or SPLIT. */

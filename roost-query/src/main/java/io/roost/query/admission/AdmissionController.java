@@ -5,6 +5,7 @@ import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Budget.Reservation;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -115,6 +116,8 @@ public final class AdmissionController {
   private final Share forwardedBatches;
   private final AdmissionQueue probes;
   private final ScanBudgets scans;
+  private final List<Budget> scanHeapBudgets;
+  private final long maxScanHeapBytes;
   private volatile long saturationEndNanos;
 
   public AdmissionController(Limits limits, LongSupplier nanoClock) {
@@ -140,6 +143,11 @@ public final class AdmissionController {
             createQueue(all.addChild("running_scans", scanBytes / 2), SCAN_BYTES_PER_SECOND),
             createQueue(
                 all.addChild("scan_windows", limits.scanWindowBytes()), SCAN_BYTES_PER_SECOND));
+    scanHeapBudgets =
+        all.streamTree()
+            .filter(budget -> !budget.equals(all) && !budget.equals(scans.windows.getBudget()))
+            .toList();
+    maxScanHeapBytes = scanHeapBudgets.stream().mapToLong(Budget::getLimitBytes).sum();
   }
 
   /** Returns why {@link #admit} would refuse a single check that reads the store, or null. */
@@ -177,8 +185,11 @@ public final class AdmissionController {
   /**
    * Admits a check or a batch that must wait, or fails with {@code overloaded}. The caller closes
    * the reservation when its last read has ended. Cancelling the future leaves the queue.
+   *
+   * @param onRelease runs once, when the request is refused, cancelled or its reservation closed
    */
-  public CompletableFuture<Reservation> admit(RequestContext context, Price price) {
+  public CompletableFuture<Reservation> admit(
+      RequestContext context, Price price, Runnable onRelease) {
     Share share = selectShare(context, price.isForwarded());
     boolean readsStore = price.storeReadCount() > 0;
     Budget budget = readsStore ? share.missHeap : share.heap;
@@ -189,11 +200,13 @@ public final class AdmissionController {
     Reservation heap =
         budget.tryReserveBytes(context.client(), limitHeapBytes(budget, price.heapBytes()));
     if (heap == null) {
+      onRelease.run();
       if (readsStore) {
         share.storeReads.reportOverflow();
       }
       return CompletableFuture.failedFuture(budget.recordRefusal("too many requests wait", 0));
     }
+    heap.addCloseAction(onRelease);
     int readCount = readsStore ? price.storeReadCount() : price.diskReadCount();
     long work = readCount > 0 ? readCount : price.probeCount();
     if (work == 0) {
@@ -226,7 +239,7 @@ public final class AdmissionController {
             heap.close();
             return result.completeExceptionally(failure);
           }
-          heap.setCloseAction(reservation::close);
+          heap.addCloseAction(reservation::close);
           if (!result.complete(heap)) {
             heap.close();
           }
@@ -243,6 +256,19 @@ public final class AdmissionController {
 
   public ScanBudgets getScanBudgets() {
     return scans;
+  }
+
+  /** Returns the sum of the initial heap budgets of scans. */
+  public long getMaxScanHeapBytes() {
+    return maxScanHeapBytes;
+  }
+
+  /**
+   * Sets each heap budget of scans to {@code share} of its initial limit. They shrink separately,
+   * because requests that fill a common parent would wait for their own scans for ever.
+   */
+  public void scaleScanHeap(double share) {
+    scanHeapBudgets.forEach(budget -> budget.scaleLimits(share));
   }
 
   /** Returns the parent of the heap budgets of single checks and batches. */

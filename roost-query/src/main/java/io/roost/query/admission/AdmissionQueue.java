@@ -207,7 +207,7 @@ public final class AdmissionQueue {
       // Half the speed of processor sharing, so that the waiters' tags stay ahead of small ones.
       double progress = (double) request.work() / (2 * Math.max(1, flowsByClient.size()));
       virtualTime = Math.max(virtualTime + progress, tag - (double) request.work());
-      reservation.setCloseAction(() -> recordEnd(request.work()));
+      reservation.addCloseAction(() -> recordEnd(request.work()));
     }
     return reservation;
   }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,6 +32,7 @@ public final class Budget {
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<Object, Long> bytesByClient = new ConcurrentHashMap<>();
   private final LongAdder refusedCount = new LongAdder();
+  private final long initialLimitBytes;
   private volatile long limitBytes;
   private volatile Runnable releaseListener = () -> {};
 
@@ -55,9 +58,25 @@ public final class Budget {
       return true;
     }
 
-    /** Sets what {@link #close} runs before it returns the bytes. */
-    void setCloseAction(Runnable action) {
-      closeAction.set(action);
+    /** Adds to what {@link #close} runs before it returns the bytes. Must not race with it. */
+    void addCloseAction(Runnable action) {
+      Runnable earlier = closeAction.get();
+      closeAction.set(
+          earlier == null
+              ? action
+              : () -> {
+                earlier.run();
+                action.run();
+              });
+    }
+
+    /** Closes this after the tasks that {@code executor} has queued, or at once if it has ended. */
+    public void closeOn(Executor executor) {
+      try {
+        executor.execute(this::close);
+      } catch (RejectedExecutionException _) {
+        close();
+      }
     }
 
     @Override
@@ -78,6 +97,7 @@ public final class Budget {
   private Budget(String name, long limitBytes, @Nullable Budget parent) {
     this.name = name;
     this.limitBytes = limitBytes;
+    this.initialLimitBytes = limitBytes;
     this.parent = parent;
   }
 
@@ -145,6 +165,12 @@ public final class Budget {
   /** Existing reservations stay valid. */
   void setLimitBytes(long limitBytes) {
     this.limitBytes = limitBytes;
+  }
+
+  /** Sets the limits of this budget and its descendants to {@code share} of their initial ones. */
+  public void scaleLimits(double share) {
+    limitBytes = (long) (share * (double) initialLimitBytes);
+    children.forEach(child -> child.scaleLimits(share));
   }
 
   void setReleaseListener(Runnable listener) {

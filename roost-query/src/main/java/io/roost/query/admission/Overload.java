@@ -6,7 +6,16 @@ import java.util.Map;
 
 /** Creates every {@code overloaded} error of a reader. The errors have no stack trace. */
 public final class Overload {
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Has no stack trace.
+  private static final RoostException TIMEOUT_ERROR =
+      createRefusal("The request's deadline passed before its work ended");
+
   private Overload() {}
+
+  /** Returns the one instance that ends all admitted requests which outlast their deadlines. */
+  public static RoostException getTimeoutError() {
+    return TIMEOUT_ERROR;
+  }
 
   /** Returns a refusal with the default retry hint. {@code message} names the exceeded limit. */
   public static RoostException createRefusal(String message) {

@@ -72,7 +72,7 @@ public final class CheckEngine {
     this.peers = peers;
     this.expressions = new ExpressionCache(expressionBytes);
     this.admission = admission;
-    this.misses = new MissLoader(resolver, cache, admission);
+    this.misses = new MissLoader(resolver, cache, admission, expressions);
     this.batchProbers = ThreadLocal.withInitial(() -> new CellProber(cache));
   }
 
@@ -91,6 +91,11 @@ public final class CheckEngine {
   public PreparedExpression prepare(String text) {
     byte[] source = text.getBytes(UTF_8);
     return prepare(source, 0, source.length);
+  }
+
+  /** Sets the heap for prepared expressions to {@code share} of the initial one. */
+  public void scaleExpressionBytes(double share) {
+    expressions.scaleCapacity(share);
   }
 
   /** Creates the scratch state for one thread's checks. */
@@ -205,11 +210,15 @@ public final class CheckEngine {
       probeWords(new CellProber(cache), request, 0, request.cells().getWordCount());
       return finishCheck(request, finisher);
     }
-    long heapBytes = PendingCheck.estimateBytes(request.getOperandCount(), request.ids().length);
+    long heapBytes = PendingCheck.estimateBytes(request);
     CompletableFuture<CheckRequest> probing =
         runAdmitted(
             misses.admitWait(
-                request.context(), heapBytes, request.getCellCount(), request.isContinuation()),
+                request.context(),
+                request.prepared(),
+                heapBytes,
+                request.getCellCount(),
+                request.isContinuation()),
             () -> {
               var probed = new CompletableFuture<CheckRequest>();
               scheduleSlice(request, 0, probed);
@@ -273,7 +282,7 @@ public final class CheckEngine {
             + PendingCheck.estimateBytes(expression.getOperandCount(), idCount);
     RequestedVersions retained = requested.copy(segmentCount);
     return runAdmitted(
-        misses.admitWait(context, heapBytes, 0, !mayForward),
+        misses.admitWait(context, prepared, heapBytes, 0, !mayForward),
         () -> resolver.resolve(expression, retained));
   }
 

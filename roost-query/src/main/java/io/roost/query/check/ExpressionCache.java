@@ -1,11 +1,16 @@
 package io.roost.query.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.roost.protocol.Expression;
+import io.roost.query.admission.Budget;
+import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.version.PreparedExpression;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An HTTP or RESP client writes its last-seen versions into the text, so each publish adds an
  * expression and leaves an obsolete one. Those are evicted first, in order of insertion, while they
  * take more than their share.
+ *
+ * <p>A waiting check pins its expression, which then counts toward the capacity even after its
+ * eviction. All checks of one expression share that charge.
  */
 final class ExpressionCache {
   private static final int PROBE_LENGTH = 8;
@@ -30,27 +38,35 @@ final class ExpressionCache {
   /** Divides the capacity into the share of the expressions that have a minimum version. */
   private static final int MINIMUM_SHARE_DIVISOR = 4;
 
-  /** The estimated heap of an entry with its resolution, and of each operand in it. */
-  private static final int ENTRY_BYTES = 200;
-
-  private static final int OPERAND_BYTES = 240;
-
   @SuppressWarnings("ArrayRecordComponent") // Instances are compared by identity.
   private record Entry(int hash, byte[] text, PreparedExpression prepared, int weight) {}
 
+  /** An expression that waiting checks retain. */
+  private static final class Pin {
+    final Reservation reservation;
+    int checkCount;
+    boolean isEvicted;
+
+    Pin(Reservation reservation) {
+      this.reservation = reservation;
+    }
+  }
+
   private final @Nullable Entry[] slots;
   private final boolean[] isReferenced;
-  private final long capacityBytes;
+  private final Budget pinBudget;
 
   // Guarded by the monitor.
   private final SequencedSet<Entry> entriesWithMinimums = new LinkedHashSet<>();
+  private final Map<PreparedExpression, Pin> pins = new HashMap<>();
+  private long evictedPinBytes;
   private long bytesWithMinimums;
   private long usedBytes;
   private int evictionIndex;
 
   ExpressionCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
-    long entryCount = capacityBytes / (ENTRY_BYTES + OPERAND_BYTES);
+    this.pinBudget = new Budget("expressions", capacityBytes);
+    long entryCount = capacityBytes / PreparedExpression.MIN_HEAP_BYTES;
     this.slots =
         new Entry[4 * Integer.highestOneBit(Math.clamp(entryCount, PROBE_LENGTH, 1 << 22))];
     this.isReferenced = new boolean[slots.length];
@@ -77,15 +93,38 @@ final class ExpressionCache {
   }
 
   synchronized long getUsedBytes() {
-    return usedBytes;
+    return usedBytes + evictedPinBytes;
+  }
+
+  /** Sets the capacity to {@code share} of the initial one. */
+  synchronized void scaleCapacity(double share) {
+    pinBudget.scaleLimits(share);
+    evictExcessEntries();
+  }
+
+  /** Charges {@code prepared} until {@link #unpinExpression}, or throws {@code overloaded}. */
+  synchronized void pinExpression(PreparedExpression prepared, int client) {
+    Pin pin = pins.get(prepared);
+    if (pin == null) {
+      pin = new Pin(pinBudget.reserveBytes(client, prepared.getHeapBytes()));
+      pins.put(prepared, pin);
+    }
+    pin.checkCount++;
+  }
+
+  synchronized void unpinExpression(PreparedExpression prepared) {
+    Pin pin = requireNonNull(pins.get(prepared));
+    if (--pin.checkCount == 0) {
+      pins.remove(prepared);
+      pin.reservation.close();
+      evictedPinBytes -= pin.isEvicted ? prepared.getHeapBytes() : 0;
+    }
   }
 
   private PreparedExpression parseExpression(int hash, byte[] text) {
     Expression expression = Expression.parse(new String(text, UTF_8));
-    int weight =
-        ENTRY_BYTES + 3 * text.length + OPERAND_BYTES * countOperands(expression.getRoot());
     PreparedExpression prepared = new PreparedExpression(expression);
-    addEntry(new Entry(hash, text, prepared, weight));
+    addEntry(new Entry(hash, text, prepared, prepared.getHeapBytes()));
     return prepared;
   }
 
@@ -101,7 +140,12 @@ final class ExpressionCache {
       entriesWithMinimums.add(entry);
       bytesWithMinimums += entry.weight;
     }
-    while (usedBytes > capacityBytes) {
+    evictExcessEntries();
+  }
+
+  private void evictExcessEntries() {
+    long capacityBytes = pinBudget.getLimitBytes();
+    while (usedBytes > 0 && usedBytes + evictedPinBytes > capacityBytes) {
       if (bytesWithMinimums > capacityBytes / MINIMUM_SHARE_DIVISOR) {
         evictOldestWithMinimum();
       } else {
@@ -137,6 +181,11 @@ final class ExpressionCache {
     if (entry != null) {
       usedBytes -= entry.weight;
       slots[slotIndex] = null;
+      Pin pin = pins.get(entry.prepared);
+      if (pin != null) {
+        pin.isEvicted = true;
+        evictedPinBytes += entry.weight;
+      }
       if (entriesWithMinimums.remove(entry)) {
         bytesWithMinimums -= entry.weight;
       }
@@ -145,11 +194,5 @@ final class ExpressionCache {
 
   private int getSlotIndex(int position) {
     return position & (slots.length - 1);
-  }
-
-  private static int countOperands(Expression.Node node) {
-    return node instanceof Expression.Operation operation
-        ? operation.operands().stream().mapToInt(ExpressionCache::countOperands).sum()
-        : 1;
   }
 }

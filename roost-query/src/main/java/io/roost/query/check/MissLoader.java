@@ -15,6 +15,7 @@ import io.roost.query.admission.Budget.Reservation;
 import io.roost.query.admission.Cancellation;
 import io.roost.query.admission.Overload;
 import io.roost.query.admission.Price;
+import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
 import io.roost.storage.SegmentVersion;
@@ -29,8 +30,14 @@ final class MissLoader {
   private final VersionResolver resolver;
   private final SegmentCache cache;
   private final AdmissionController admission;
+  private final ExpressionCache expressions;
 
-  MissLoader(VersionResolver resolver, SegmentCache cache, AdmissionController admission) {
+  MissLoader(
+      VersionResolver resolver,
+      SegmentCache cache,
+      AdmissionController admission,
+      ExpressionCache expressions) {
+    this.expressions = expressions;
     this.resolver = resolver;
     this.cache = cache;
     this.admission = admission;
@@ -79,8 +86,22 @@ final class MissLoader {
 
   /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */
   CompletableFuture<Reservation> admitWait(
-      RequestContext context, long heapBytes, int probeCount, boolean isContinuation) {
-    return admission.admit(context, new Price(heapBytes, probeCount, 0, 0, isContinuation));
+      RequestContext context,
+      PreparedExpression prepared,
+      long heapBytes,
+      int probeCount,
+      boolean isContinuation) {
+    return admitPinned(context, prepared, new Price(heapBytes, probeCount, 0, 0, isContinuation));
+  }
+
+  private CompletableFuture<Reservation> admitPinned(
+      RequestContext context, PreparedExpression prepared, Price price) {
+    try {
+      expressions.pinExpression(prepared, context.client());
+    } catch (RoostException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return admission.admit(context, price, () -> expressions.unpinExpression(prepared));
   }
 
   /** Admits a probed request for the reads of all {@code lookups}, before it starts any. */
@@ -99,8 +120,9 @@ final class MissLoader {
         previousKey = id >>> 16;
       }
     }
-    return admission.admit(
+    return admitPinned(
         request.context(),
+        request.prepared(),
         new Price(heapBytes, 0, storeReadCount, diskReadCount, request.isContinuation()));
   }
 

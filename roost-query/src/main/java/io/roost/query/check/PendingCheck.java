@@ -48,6 +48,9 @@ final class PendingCheck<T> {
   private static final int BASE_BYTES = 700;
   private static final int REQUEST_BYTES = 1000;
 
+  /** A resolved version that no other check shares. */
+  private static final int VERSION_BYTES = 160;
+
   /** A row of a lookup, with its id and its answer. */
   private static final int ROUTED_CELL_BYTES = 8;
 
@@ -81,10 +84,19 @@ final class PendingCheck<T> {
     this.cells = request.cells();
     this.plan = request.prepared().getPlan();
     this.finisher = finisher;
-    this.heapBytes = estimateBytes(request.getOperandCount(), request.ids().length);
+    this.heapBytes = estimateBytes(request);
   }
 
-  /** Returns the heap that a check retains apart from its lookups. */
+  /** Returns the heap that {@code request} retains apart from its lookups and its expression. */
+  static long estimateBytes(CheckRequest request) {
+    ResolvedVersions versions = request.versions();
+    int ownVersionCount =
+        request.prepared().isLastResolution(versions) ? 0 : versions.getSegmentCount();
+    return estimateBytes(request.getOperandCount(), request.ids().length)
+        + (long) VERSION_BYTES * ownVersionCount;
+  }
+
+  /** Returns the heap that a check retains for its ids and cells. */
   static long estimateBytes(int operandCount, int idCount) {
     return BASE_BYTES
         + (long) Integer.BYTES * idCount

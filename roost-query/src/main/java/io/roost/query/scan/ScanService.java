@@ -58,9 +58,6 @@ public final class ScanService implements AutoCloseable {
   /** The heap charged for each range of a count: the range, its copy in a part, and counts. */
   private static final long RANGE_BYTES = 96;
 
-  /** The part of {@link #RANGE_BYTES} that a count retains while it is queued. */
-  private static final long WAITING_RANGE_BYTES = 32;
-
   /** The number of chunks whose cardinalities are counted at once, which bounds their heap. */
   private static final int CHUNK_BATCH_SIZE = 16_384;
 
@@ -113,7 +110,8 @@ public final class ScanService implements AutoCloseable {
   }
 
   /**
-   * Counts the result ids in each of the ascending, disjoint {@code ranges}.
+   * Counts the result ids in each of the ascending, disjoint {@code ranges}, whose heap the caller
+   * has reserved.
    *
    * @param forward whether peers may take parts; false for a request that is itself a part
    */
@@ -131,17 +129,7 @@ public final class ScanService implements AutoCloseable {
       if (counts != null) {
         return CompletableFuture.completedFuture(counts);
       }
-      Budget.Reservation heap =
-          budgets
-              .pending()
-              .reserveBytes(
-                  query.context().client(),
-                  Math.min(
-                      WAITING_RANGE_BYTES * ranges.size(), budgets.pending().getLimitBytes() / 4));
-      CompletableFuture<long[]> result =
-          forward ? joinFleetCount(query, ranges) : joinLocalCount(query, ranges);
-      var _ = result.whenComplete((_, _) -> heap.close());
-      return result;
+      return forward ? joinFleetCount(query, ranges) : joinLocalCount(query, ranges);
     } catch (RoostException error) {
       return CompletableFuture.failedFuture(error);
     }
@@ -377,7 +365,7 @@ public final class ScanService implements AutoCloseable {
             new QueueRequest(runningBytes, readBytes, executor.getMaxDelayNanos(query))),
         heap -> {
           CompletableFuture<T> result = startRequest(body);
-          var _ = result.whenComplete((_, _) -> heap.close());
+          var _ = result.whenComplete((_, _) -> query.releaseWithReply(heap));
           return result;
         });
   }

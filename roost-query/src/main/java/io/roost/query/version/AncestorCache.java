@@ -33,6 +33,10 @@ final class AncestorCache {
     this.maxCapacity = Math.min(maxBytes / Long.BYTES, MAX_CAPACITY);
   }
 
+  long getHeapBytes() {
+    return (long) Long.BYTES * slots.length();
+  }
+
   /** Neither locks nor allocates. It may miss an entry that another thread is moving. */
   boolean containsConfirmed(String segment, long number, long tag, long currentVersion) {
     return containsFingerprint(computeFingerprint(segment, number, tag, currentVersion, true));

@@ -354,6 +354,10 @@ final class CatalogState {
     return page;
   }
 
+  synchronized long getHeapBytes() {
+    return known.getHeapBytes();
+  }
+
   synchronized int getSegmentCount() {
     return known.getSegmentCount();
   }

@@ -212,6 +212,10 @@ final class KnownVersions {
                 && (lastName == null || name.compareTo(lastName) <= 0));
   }
 
+  long getHeapBytes() {
+    return table.getHeapBytes() + ancestors.getHeapBytes();
+  }
+
   int getSegmentCount() {
     return table.getLiveSegmentCount();
   }

@@ -268,6 +268,11 @@ public final class VersionResolver implements AutoCloseable {
     state.setCollectedVersions(Set.copyOf(versions));
   }
 
+  /** Returns the heap that the catalog occupies. */
+  public long getHeapBytes() {
+    return state.getHeapBytes();
+  }
+
   public VersionStatistics getStatistics() {
     return new VersionStatistics(
         state.getSegmentCount(),

@@ -418,7 +418,8 @@ class CheckEngineTest {
 
   @Test
   void coldBatchSendsNoRequestUntilItIsAdmitted() {
-    var reservation = admission.admit(batchContext, new Price(0, 0, 100_000, 0, false)).join();
+    var reservation =
+        admission.admit(batchContext, new Price(0, 0, 100_000, 0, false), () -> {}).join();
     assignOwner("b", (_, _, ids, _) -> CompletableFuture.completedFuture(new boolean[ids.length]));
     var batch = engine.check(batchContext, engine.prepare("a OR b"), 1, 9);
     assertThat(engine.getStatistics().peerRequestCount()).isZero();
@@ -466,7 +467,8 @@ class CheckEngineTest {
     checkIds("a", 1, 2);
     long hitCount = cache.getStatistics().hitCount();
     var admissions =
-        Stream.generate(() -> admission.admit(batchContext, new Price(0, 40_000, 0, 0, false)))
+        Stream.generate(
+                () -> admission.admit(batchContext, new Price(0, 40_000, 0, 0, false), () -> {}))
             .limit(6000)
             .toList();
     assertFailsWith(ErrorCode.OVERLOADED, () -> checkIds("a AND b AND c AND d", new int[10_000]));
@@ -701,5 +703,30 @@ class CheckEngineTest {
         };
     return new GeneratedExpression(
         "(" + left.text + " " + operator + " " + right.text + ")", members);
+  }
+
+  @Test
+  void waitingChecksAreChargedForEachDistinctExpression() {
+    var reply = new CompletableFuture<boolean[]>();
+    assignOwner("a", (_, _, _, _) -> reply.copy());
+    String padding = " ".repeat(60_000);
+    var shared = engine.prepare("a" + padding);
+    List<CompletableFuture<CheckResult>> sharedChecks =
+        IntStream.range(0, 100).mapToObj(_ -> engine.check(context, shared, 1)).toList();
+    List<CompletableFuture<CheckResult>> distinctChecks =
+        IntStream.range(1, 100)
+            .mapToObj(i -> engine.check(context, engine.prepare("a" + padding.substring(i)), 1))
+            .toList();
+
+    assertThat(sharedChecks).noneMatch(CompletableFuture::isDone);
+    // Each expression takes 180 KB of 4 MiB.
+    assertThat(distinctChecks).filteredOn(check -> !check.isDone()).hasSizeBetween(15, 23);
+    assertThat(RoostException.from(distinctChecks.getLast().exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+
+    reply.complete(new boolean[] {true});
+    assertThat(sharedChecks).allMatch(check -> check.resultNow().isMember(0));
+    assertThat(engine.check(context, engine.prepare(padding + "a"), 1).resultNow().isMember(0))
+        .isTrue();
   }
 }

@@ -63,4 +63,15 @@ class ExpressionCacheTest {
       assertThat(cache.getUsedBytes()).isBetween(0L, (long) CAPACITY_BYTES);
     }
   }
+
+  @Test
+  void aPinnedExpressionCountsAfterItsEviction() {
+    PreparedExpression pinned = prepare(cache, "vip" + " ".repeat(1000));
+    cache.pinExpression(pinned, 1);
+    cache.scaleCapacity(0);
+    assertThat(cache.getUsedBytes()).isEqualTo(pinned.getHeapBytes());
+
+    cache.unpinExpression(pinned);
+    assertThat(cache.getUsedBytes()).isZero();
+  }
 }

@@ -9,6 +9,7 @@ import io.roost.bitmap.Page;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.IdRange;
 import io.roost.protocol.Ids;
+import io.roost.protocol.ResultPage;
 import io.roost.protocol.RoostException;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportFormat;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -463,5 +465,21 @@ class ScanServiceTest extends ScanFixture {
   private CompletableFuture<Void> exportAll(
       String expression, ExportFormat format, ExportSink sink) {
     return service.export(storage.createQuery(expression), IdRange.ALL, format, sink);
+  }
+
+  @Test
+  void finishedPagesStayReservedUntilTheirReplyExecutorRuns() throws Exception {
+    addDenseSegment("audience", 4);
+    ScanService service = startReaders(1, WINDOW_BYTES);
+    ScanQuery direct = storage.createQuery("audience");
+    List<Runnable> replyTasks = new CopyOnWriteArrayList<>();
+    var query =
+        new ScanQuery(direct.expression(), direct.versions(), direct.context(), replyTasks::add);
+
+    service.readPage(query, IdRange.ALL, Integer.MAX_VALUE, ResultPage.MAX_REQUEST_BYTES).join();
+    waitUntil(() -> replyTasks.size() == 2);
+    assertThat(service.getStatistics().reservedBytes()).isGreaterThan(ResultPage.MAX_REQUEST_BYTES);
+
+    replyTasks.forEach(Runnable::run);
   }
 }

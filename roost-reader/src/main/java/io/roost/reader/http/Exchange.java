@@ -23,6 +23,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.version.PreparedExpression;
 import io.roost.reader.net.Connection;
 import io.roost.reader.service.RequestMetrics.Operation;
+import io.roost.reader.service.ScanRunner;
 import io.roost.server.HttpResponses;
 import io.roost.storage.StoreIdentity;
 import java.nio.ByteBuffer;
@@ -56,7 +57,7 @@ final class Exchange {
   private final boolean isKeepAlive;
   private final long startNanos;
   private Runnable cleanup;
-  private long timeoutMillis;
+  private long timeoutMillis = Connection.DEFAULT_TIMEOUT.toMillis();
   private Operation operation = Operation.OTHER;
   private @Nullable PreparedExpression query;
   private boolean isStreaming;
@@ -120,8 +121,20 @@ final class Exchange {
 
   /** Returns the context of the request, after {@link #validateHeaders}. */
   RequestContext createContext(RequestClass requestClass) {
-    var deadline = new Deadline(startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
-    return new RequestContext(deadline, requestClass, connection.getClientNumber());
+    return new RequestContext(getDeadline(), requestClass, connection.getClientNumber());
+  }
+
+  ScanRunner.Caller createScanCaller() {
+    return new ScanRunner.Caller(
+        createContext(RequestClass.SCAN), 0, connection.getChannel().eventLoop());
+  }
+
+  private Deadline getDeadline() {
+    return new Deadline(startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+  }
+
+  int getRetainedBytes() {
+    return request.getRetainedBytes();
   }
 
   /** Runs {@code task} when the response has ended or the client has left. */
@@ -138,7 +151,9 @@ final class Exchange {
   <T> void awaitResult(Operation operation, CompletableFuture<T> work, Consumer<T> responder) {
     this.operation = operation;
     addCleanup(() -> work.cancel(false));
-    connection.whenComplete(work, this::checkStore, responder, this::sendError);
+    // A scan may take minutes, and an export lasts as long as its client reads.
+    Deadline deadline = operation == Operation.SCAN ? Connection.NO_DEADLINE : getDeadline();
+    connection.whenComplete(work, deadline, this::checkStore, responder, this::sendError);
   }
 
   /** Responds with a JSON object whose properties {@code writer} derives from the result. */
@@ -174,6 +189,7 @@ final class Exchange {
     if (isStreaming) {
       var _ = connection.getChannel().close();
     } else if (error.getCode() == ErrorCode.OVERLOADED) {
+      query = null; // No budget covers it during the delay.
       Runnable refusal = () -> writeFullResponse(HttpResponses.createError(error));
       var _ =
           connection
@@ -282,8 +298,7 @@ final class Exchange {
   }
 
   private boolean expectsHttp11Body() {
-    return !request.isHeadMethod()
-        && request.message().protocolVersion().equals(HttpVersion.HTTP_1_1);
+    return !request.isHeadMethod() && request.version().equals(HttpVersion.HTTP_1_1);
   }
 
   private void startStream(HttpResponse head) {
@@ -295,7 +310,7 @@ final class Exchange {
 
   private void writeFullResponse(FullHttpResponse response) {
     HttpResponses.addStoreId(response, storeId);
-    HttpUtil.setKeepAlive(response.headers(), request.message().protocolVersion(), isKeepAlive);
+    HttpUtil.setKeepAlive(response.headers(), request.version(), isKeepAlive);
     if (request.isHeadMethod()) {
       response.content().clear();
     }

@@ -162,7 +162,8 @@ final class HttpSession implements Session {
 
   @Override
   public int getRetainedBytes() {
-    return decoder == null ? 0 : decoder.getRetainedBytes();
+    return (decoder == null ? 0 : decoder.getRetainedBytes())
+        + (exchange == null ? 0 : exchange.getRetainedBytes());
   }
 
   @Override

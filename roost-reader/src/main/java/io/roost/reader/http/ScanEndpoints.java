@@ -64,7 +64,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange.createContext(RequestClass.SCAN),
+                exchange.createScanCaller(),
                 getExpression(parameters, exchange),
                 RequestedVersions.NONE,
                 (scans, query) -> scans.split(query, range, partCount));
@@ -109,7 +109,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange.createContext(RequestClass.SCAN),
+                exchange.createScanCaller(),
                 expression,
                 versions,
                 (scans, query) -> {
@@ -150,7 +150,7 @@ final class ScanEndpoints {
         services
             .scans()
             .runScan(
-                exchange.createContext(RequestClass.SCAN),
+                exchange.createScanCaller(),
                 getExpression(parameters, exchange),
                 RequestedVersions.NONE,
                 (scans, query) -> {

@@ -4,6 +4,7 @@ import io.roost.protocol.RoostException;
 import io.roost.query.admission.Overload;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -46,7 +47,7 @@ final class BufferBudget {
   /** Ordered by {@code startNanos}. */
   private final LinkedHashMap<Owner, Charge> charges = new LinkedHashMap<>();
 
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
 
   /** The sum of all increases of {@code usedBytes}. */
   private long growthBytes;
@@ -59,7 +60,7 @@ final class BufferBudget {
   /** Replaces the connection's charge, and evicts connections until the total fits. */
   void setCharge(Owner owner, long byteCount, boolean madeProgress) {
     replaceCharge(owner, byteCount, madeProgress);
-    while (byteCount > 0 && usedBytes > limitBytes) {
+    while (byteCount > 0 && usedBytes.get() > limitBytes) {
       Charge victim = selectVictim();
       replaceCharge(victim.owner(), 0, true);
       long remainingBytes = victim.owner().getRetainedBytes();
@@ -73,13 +74,18 @@ final class BufferBudget {
   }
 
   boolean isMostlyFree() {
-    return usedBytes < limitBytes / 2;
+    return usedBytes.get() < limitBytes / 2;
+  }
+
+  /** Any thread may call this. */
+  long getUsedBytes() {
+    return usedBytes.get();
   }
 
   private void replaceCharge(Owner owner, long byteCount, boolean madeProgress) {
     Charge previous = madeProgress || byteCount == 0 ? charges.remove(owner) : charges.get(owner);
     long addedBytes = byteCount - (previous == null ? 0 : previous.byteCount());
-    usedBytes += addedBytes;
+    usedBytes.lazySet(usedBytes.get() + addedBytes);
     growthBytes += Math.max(0, addedBytes);
     if (byteCount > 0) {
       long startNanos =

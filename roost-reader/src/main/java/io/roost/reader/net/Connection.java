@@ -12,8 +12,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.RoostException;
 import io.roost.query.admission.Overload;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connection extends ChannelInboundHandlerAdapter
     implements BufferBudget.Owner, BacklogShedder.Pausable {
+  /** The deadline of work that ends only with its outcome or with the connection. */
+  public static final Deadline NO_DEADLINE = Deadline.createUnlimited(System.nanoTime());
+
+  /**
+   * The timeout of a check whose protocol names none: the default read timeout of nginx and of
+   * AWS's load balancers.
+   */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
   /** Decoding pauses while more than this many reply bytes are unsent. */
   static final int MAX_UNSENT_BYTES = 32 << 10;
 
@@ -155,36 +166,62 @@ public final class Connection extends ChannelInboundHandlerAdapter
    * Passes the outcome of {@code future} to one of the callbacks on the event loop. A future that
    * is already done is handled at once, so that a flood of refusals queues nothing.
    *
+   * @param deadline when {@code future} is cancelled, and {@code onFailure} gets {@link
+   *     Overload#getTimeoutError}
    * @param storeCheck throws if the outcome may come from another store than the client's
    */
+  public <T> void whenComplete(
+      CompletableFuture<T> future,
+      Deadline deadline,
+      Runnable storeCheck,
+      Consumer<T> onSuccess,
+      Consumer<RoostException> onFailure) {
+    if (future.isDone()) {
+      deliverOutcome(future, storeCheck, onSuccess, onFailure);
+      return;
+    }
+    DeadlineMonitor.Entry entry = shared.deadlines().addRequest(future, deadline);
+    Runnable callback =
+        () -> {
+          entry.remove();
+          if (entry.hasTimedOut() && future.isCancelled()) {
+            onFailure.accept(Overload.getTimeoutError());
+          } else {
+            deliverOutcome(future, storeCheck, onSuccess, onFailure);
+          }
+        };
+    var _ =
+        future.handle((_, _) -> {
+          execute(callback, entry::remove);
+          return true;
+        });
+  }
+
+  /** As above, without a deadline. */
   public <T> void whenComplete(
       CompletableFuture<T> future,
       Runnable storeCheck,
       Consumer<T> onSuccess,
       Consumer<RoostException> onFailure) {
-    Runnable callback =
-        () -> {
-          try {
-            storeCheck.run();
-          } catch (RoostException otherStore) {
-            onFailure.accept(otherStore);
-            return;
-          }
-          switch (future.state()) {
-            case SUCCESS -> onSuccess.accept(future.resultNow());
-            case FAILED -> onFailure.accept(RoostException.from(future.exceptionNow()));
-            case CANCELLED, RUNNING ->
-                onFailure.accept(Overload.createRefusal("The request was cancelled"));
-          }
-        };
-    if (future.isDone()) {
-      callback.run();
-    } else {
-      var _ =
-          future.handle((_, _) -> {
-            execute(callback, () -> {});
-            return true;
-          });
+    whenComplete(future, NO_DEADLINE, storeCheck, onSuccess, onFailure);
+  }
+
+  private static <T> void deliverOutcome(
+      CompletableFuture<T> future,
+      Runnable storeCheck,
+      Consumer<T> onSuccess,
+      Consumer<RoostException> onFailure) {
+    try {
+      storeCheck.run();
+    } catch (RoostException otherStore) {
+      onFailure.accept(otherStore);
+      return;
+    }
+    switch (future.state()) {
+      case SUCCESS -> onSuccess.accept(future.resultNow());
+      case FAILED -> onFailure.accept(RoostException.from(future.exceptionNow()));
+      case CANCELLED, RUNNING ->
+          onFailure.accept(Overload.createRefusal("The request was cancelled"));
     }
   }
 

@@ -7,6 +7,7 @@ record EventLoopState(
     BufferBudget budget,
     BacklogShedder shedder,
     FlushBatch flushBatch,
+    DeadlineMonitor deadlines,
     FailureLog failureLog,
     Session.Factory sessions,
     AtomicInteger busyConnectionCount) {}

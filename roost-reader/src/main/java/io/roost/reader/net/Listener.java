@@ -115,6 +115,13 @@ public final class Listener implements AutoCloseable {
                   System::nanoTime,
                   onSaturation),
               new FlushBatch(eventLoop),
+              new DeadlineMonitor(
+                  task -> {
+                    var _ =
+                        eventLoop.schedule(
+                            task, DeadlineMonitor.SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                  },
+                  System::nanoTime),
               new FailureLog(),
               sessionFactories.get(),
               new AtomicInteger()));
@@ -128,6 +135,13 @@ public final class Listener implements AutoCloseable {
 
   public int getConnectionCount() {
     return limiter.getConnectionCount();
+  }
+
+  /** Returns the bytes of all partial requests and unsent replies. */
+  public long getRetainedBytes() {
+    return eventLoopStates.values().stream()
+        .mapToLong(state -> state.budget().getUsedBytes())
+        .sum();
   }
 
   /** Returns whether a connection has a partial or unanswered request, or an unsent reply. */

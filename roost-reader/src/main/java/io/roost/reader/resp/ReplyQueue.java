@@ -69,7 +69,7 @@ final class ReplyQueue {
     return connection;
   }
 
-  /** RESP has no deadlines, so a command ends only with its reply or its connection. */
+  /** RESP has no deadlines, so admission applies its longest queue delays. */
   RequestContext createContext(RequestClass requestClass) {
     return new RequestContext(
         Deadline.createUnlimited(System.nanoTime()), requestClass, connection.getClientNumber());
@@ -108,6 +108,9 @@ final class ReplyQueue {
     queuedBytes += PENDING_REPLY_BYTES;
     connection.whenComplete(
         work,
+        operation == Operation.SCAN
+            ? Connection.NO_DEADLINE
+            : new Deadline(startNanos + Connection.DEFAULT_TIMEOUT.toNanos()),
         storeCheck,
         result -> {
           metrics.recordLatency(operation, startNanos, 1);

@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
+import io.roost.query.admission.Overload;
 import io.roost.storage.store.RateLimitedLogger;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class RequestMetrics {
       createCounters(Operation.values().length * UPPER_BOUND_SECONDS.length);
   private final LongAdder[] totalNanos = createCounters(Operation.values().length);
   private final LongAdder[] errorCounts = createCounters(ErrorCode.values().length);
+  private final LongAdder timeoutCount = new LongAdder();
+  private final RateLimitedLogger timeoutLogger =
+      new RateLimitedLogger(RequestMetrics.class, Level.WARN);
   private final RateLimitedLogger logger = new RateLimitedLogger(RequestMetrics.class, Level.ERROR);
 
   /** Records {@code requestCount} answered requests that were decoded at {@code startNanos}. */
@@ -54,6 +58,9 @@ public final class RequestMetrics {
     errorCounts[error.getCode().ordinal()].increment();
     if (error.getCode().getHttpStatus() == 500) {
       logger.logMessage("A request failed with " + error.getCode().getWireName(), error);
+    } else if (error.equals(Overload.getTimeoutError())) {
+      timeoutCount.increment();
+      timeoutLogger.logMessage("An admitted request was cancelled at its deadline", null);
     }
   }
 
@@ -83,7 +90,15 @@ public final class RequestMetrics {
               .value(errorCounts[code.ordinal()].doubleValue())
               .build());
     }
-    return List.of(latencies.build(), errors.build());
+    var timeouts =
+        CounterSnapshot.builder()
+            .name("roost_request_timeouts")
+            .help("Admitted requests that were cancelled at their deadlines")
+            .dataPoint(
+                CounterSnapshot.CounterDataPointSnapshot.builder()
+                    .value(timeoutCount.doubleValue())
+                    .build());
+    return List.of(latencies.build(), errors.build(), timeouts.build());
   }
 
   private LongAdder getBucket(Operation operation, int bucket) {

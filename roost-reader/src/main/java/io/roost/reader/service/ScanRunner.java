@@ -9,20 +9,35 @@ import io.roost.query.admission.Budget;
 import io.roost.query.admission.Cancellation;
 import io.roost.query.scan.ScanService;
 import io.roost.query.scan.plan.ScanQuery;
+import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
 import io.roost.query.version.VersionResolver;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Admits a scan, resolves its versions once, starts it, and passes cancellation on to it. */
 public final class ScanRunner {
   private static final long REQUEST_BYTES = 1024;
-  private static final long SEGMENT_BYTES = 300;
+  private static final long VERSION_BYTES = 60;
 
   /** A scan's result and the versions that it read. */
   public record Result<T>(ResolvedVersions versions, ScanQuery query, T value) {}
+
+  /**
+   * What a front end holds for a scan.
+   *
+   * @param argumentBytes the heap of the arguments that the scan function retains
+   * @param replyExecutor see {@link ScanQuery}
+   */
+  public record Caller(RequestContext context, long argumentBytes, Executor replyExecutor) {
+    /** Returns a caller whose arguments and result are small. */
+    public static Caller of(RequestContext context) {
+      return new Caller(context, 0, Runnable::run);
+    }
+  }
 
   private final VersionResolver resolver;
   private final ScanService scans;
@@ -41,7 +56,7 @@ public final class ScanRunner {
   public CompletableFuture<Result<Long>> countMembers(
       RequestContext context, Expression expression, IdRange range) {
     return runScan(
-        context,
+        Caller.of(context),
         expression,
         RequestedVersions.NONE,
         (service, query) -> service.count(query, range));
@@ -49,7 +64,7 @@ public final class ScanRunner {
 
   /** Runs {@code scan}. Cancelling the returned future stops it. */
   public <T> CompletableFuture<Result<T>> runScan(
-      RequestContext context,
+      Caller caller,
       Expression expression,
       RequestedVersions requested,
       BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan) {
@@ -58,7 +73,7 @@ public final class ScanRunner {
             .filter(index -> requested.isPinned(expression, index))
             .toArray();
     return runPart(
-        context,
+        caller,
         expression,
         requested,
         (service, query) ->
@@ -70,7 +85,7 @@ public final class ScanRunner {
 
   /** As {@link #runScan}, for a part whose coordinator has confirmed that its versions exist. */
   public <T> CompletableFuture<Result<T>> runPart(
-      RequestContext context,
+      Caller caller,
       Expression expression,
       RequestedVersions requested,
       BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan) {
@@ -78,10 +93,11 @@ public final class ScanRunner {
     try {
       heap =
           pendingScans.reserveBytes(
-              context.client(),
+              caller.context.client(),
               REQUEST_BYTES
-                  + SEGMENT_BYTES * expression.getSegmentCount()
-                  + expression.getText().length());
+                  + VERSION_BYTES * expression.getSegmentCount()
+                  + PreparedExpression.estimateHeapBytes(expression)
+                  + caller.argumentBytes);
     } catch (RoostException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -91,7 +107,9 @@ public final class ScanRunner {
         Cancellation.composeStages(
             resolution.copy(),
             versions -> {
-              var query = new ScanQuery(expression, versions.toList(), context);
+              var query =
+                  new ScanQuery(
+                      expression, versions.toList(), caller.context, caller.replyExecutor);
               CompletableFuture<T> running = scan.apply(scans, query);
               return Cancellation.linkSource(
                   running.thenApply(value -> {
@@ -100,7 +118,10 @@ public final class ScanRunner {
                   }),
                   running);
             });
-    var _ = CompletableFuture.allOf(resolution, result).whenComplete((_, _) -> heap.close());
+    CompletableFuture<Void> end = CompletableFuture.allOf(resolution, result);
+    // The caller writes an immediate result itself, before it decodes the next request.
+    Executor replyExecutor = end.isDone() ? Runnable::run : caller.replyExecutor;
+    var _ = end.whenComplete((_, _) -> heap.closeOn(replyExecutor));
     return result;
   }
 }

@@ -67,7 +67,7 @@ public final class WarmService {
       RequestContext context, Expression expression, RequestedVersions requested, long seconds) {
     int checkedSeconds = WarmStatus.checkSeconds(seconds);
     return scans.runScan(
-        context,
+        ScanRunner.Caller.of(context),
         expression,
         requested,
         (_, query) -> {
@@ -97,7 +97,7 @@ public final class WarmService {
     Expression expression = Expression.parse(US_ASCII.decode(input).toString());
     return scans
         .runPart(
-            context,
+            ScanRunner.Caller.of(context),
             expression,
             RequestedVersions.NONE,
             (_, query) -> warmCache(listTargets(expression, query.versions()), seconds, wait))

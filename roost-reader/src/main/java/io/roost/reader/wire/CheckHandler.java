@@ -90,7 +90,7 @@ final class CheckHandler {
     if (frame.requestsAcknowledgement() && !pending.isDone()) {
       frontEnd.replies.writeAcknowledgement(connection.getOutput(), frame);
     }
-    replyToCheck(requestId, writer, pending);
+    replyToCheck(requestId, session.readContext(), writer, pending);
     return 0;
   }
 
@@ -112,6 +112,7 @@ final class CheckHandler {
     }
     session.replyLater(
         request.id,
+        request.context.deadline(),
         Operation.CHECK,
         resolution,
         (_, resolved) -> answerMergedIds(request, resolved, ids, ids.length));
@@ -171,6 +172,7 @@ final class CheckHandler {
       try {
         replyToCheck(
             requestId,
+            request.context,
             request.writer,
             services
                 .checks()
@@ -184,9 +186,13 @@ final class CheckHandler {
   }
 
   private void replyToCheck(
-      int requestId, ReplyWriter writer, CompletableFuture<CheckResult> pending) {
+      int requestId,
+      RequestContext context,
+      ReplyWriter writer,
+      CompletableFuture<CheckResult> pending) {
     session.replyLater(
         requestId,
+        context.deadline(),
         Operation.CHECK,
         pending,
         (output, result) ->

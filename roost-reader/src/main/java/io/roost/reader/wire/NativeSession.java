@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.Expression;
 import io.roost.protocol.IdRange;
@@ -16,8 +17,6 @@ import io.roost.protocol.wire.ReplyWriter;
 import io.roost.protocol.wire.RequestFrame;
 import io.roost.protocol.wire.TopSegments;
 import io.roost.query.admission.Overload;
-import io.roost.query.scan.ScanService;
-import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.version.PreparedExpression;
 import io.roost.query.version.RequestedVersions;
 import io.roost.query.version.ResolvedVersions;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +42,12 @@ import org.jspecify.annotations.Nullable;
 final class NativeSession implements Session {
   /** Larger pages would let a few result iterators fill the connection buffer budget. */
   private static final int MAX_PAGE_BYTES = 512 << 10;
+
+  /** The heap of a {@link PageWindow.Page} and its futures. */
+  private static final int PAGE_REQUEST_BYTES = 512;
+
+  /** The heap of an element of {@link RequestFrame#getRanges}. */
+  private static final int RANGE_BYTES = 2 * Integer.BYTES;
 
   private final NativeFrontEnd frontEnd;
   private final Connection connection;
@@ -57,6 +61,7 @@ final class NativeSession implements Session {
   private @Nullable Principal principal;
 
   private @Nullable FillSession fillSession;
+  private @Nullable PageWindow pageWindow;
   private long decodeStartNanos;
   private int hitCount;
   private int pendingReplyCount;
@@ -262,6 +267,7 @@ final class NativeSession implements Session {
       case STATUS ->
           registerReply(
               requestId,
+              Connection.NO_DEADLINE,
               Operation.OTHER,
               CompletableFuture.supplyAsync(services.monitor()::getStatus, services.background()),
               (output, status) -> replies.writeStatus(output, requestId, status),
@@ -271,6 +277,7 @@ final class NativeSession implements Session {
         byte[] payload = frame.copyPeerMessage();
         registerReply(
             requestId,
+            Connection.NO_DEADLINE,
             Operation.OTHER,
             WarmService.isWarmMessage(payload)
                 ? services.warming().handleMessage(readContext(), payload)
@@ -319,6 +326,7 @@ final class NativeSession implements Session {
     List<IdRange> ranges = frame.getRanges();
     RequestedVersions versions = frontEnd.readVersions(prepared);
     ScanRunner runner = services.scans();
+    ScanRunner.Caller caller = createScanCaller((long) RANGE_BYTES * ranges.size());
     boolean isForwardingAllowed = frame.isForwardingAllowed();
     replyLater(
         requestId,
@@ -326,12 +334,12 @@ final class NativeSession implements Session {
         // Only a peer's part has been admitted already.
         isForwardingAllowed || !getPrincipal().isPeer()
             ? runner.runScan(
-                readContext(),
+                caller,
                 prepared.getExpression(),
                 versions,
                 (scans, query) -> scans.countRanges(query, ranges, isForwardingAllowed))
             : runner.runPart(
-                readContext(),
+                caller,
                 prepared.getExpression(),
                 versions,
                 (scans, query) -> scans.countRanges(query, ranges, false)),
@@ -345,11 +353,38 @@ final class NativeSession implements Session {
     IdRange range = frame.getRange();
     int maxIds = frame.getLimit();
     int maxBytes = Math.min(frame.getMaxBytes(), MAX_PAGE_BYTES);
-    startScan(
+    RequestedVersions versions = frontEnd.readVersions(prepared);
+    if (pageWindow == null) {
+      pageWindow =
+          new PageWindow(
+              services.admission().getScanBudgets().unsentPages(),
+              connection.getChannel().eventLoop(),
+              connection.getChannel()::bytesBeforeWritable);
+    }
+    PageWindow.Page page = pageWindow.addPage();
+    var work =
+        services
+            .scans()
+            .runScan(
+                createScanCaller(PAGE_REQUEST_BYTES),
+                prepared.getExpression(),
+                versions,
+                (scans, query) ->
+                    page.runScan(() -> scans.readPage(query, range, maxIds, maxBytes)));
+    var _ = work.whenComplete((_, _) -> connection.execute(page::end, page::end));
+    replyLater(
         requestId,
-        prepared,
-        (scans, query) -> scans.readPage(query, range, maxIds, maxBytes),
+        Operation.SCAN,
+        work,
         (output, result) -> writer.writePage(output, requestId, result.versions(), result.value()));
+  }
+
+  @Override
+  public void writeDeferredReplies() {
+    if (pageWindow != null) {
+      pageWindow.advance();
+      pageWindow = pageWindow.isEmpty() ? null : pageWindow;
+    }
   }
 
   private void splitRange(RequestFrame frame, PreparedExpression prepared) {
@@ -357,10 +392,16 @@ final class NativeSession implements Session {
     ReplyWriter writer = selectWriter(frame);
     IdRange range = frame.getRange();
     int partCount = frame.getLimit();
-    startScan(
+    replyLater(
         requestId,
-        prepared,
-        (scans, query) -> scans.split(query, range, partCount),
+        Operation.SCAN,
+        services
+            .scans()
+            .runScan(
+                createScanCaller(0),
+                prepared.getExpression(),
+                frontEnd.readVersions(prepared),
+                (scans, query) -> scans.split(query, range, partCount)),
         (output, result) ->
             writer.writeSplit(output, requestId, result.versions(), result.value()));
   }
@@ -381,22 +422,22 @@ final class NativeSession implements Session {
         (output, result) -> writer.writeWarm(output, requestId, result.versions(), result.value()));
   }
 
-  private <T> void startScan(
-      int requestId,
-      PreparedExpression prepared,
-      BiFunction<ScanService, ScanQuery, CompletableFuture<T>> scan,
-      BiConsumer<ByteBuf, ScanRunner.Result<T>> replyWriter) {
-    var work =
-        services
-            .scans()
-            .runScan(
-                readContext(), prepared.getExpression(), frontEnd.readVersions(prepared), scan);
+  private ScanRunner.Caller createScanCaller(long argumentBytes) {
+    return new ScanRunner.Caller(readContext(), argumentBytes, connection.getChannel().eventLoop());
+  }
 
-    replyLater(requestId, Operation.SCAN, work, replyWriter);
+  /** Replies to the current frame when {@code work} ends, or else at the frame's deadline. */
+  <T> void replyLater(
+      int requestId,
+      Operation operation,
+      CompletableFuture<T> work,
+      BiConsumer<ByteBuf, T> replyWriter) {
+    replyLater(requestId, readContext().deadline(), operation, work, replyWriter);
   }
 
   <T> void replyLater(
       int requestId,
+      Deadline deadline,
       Operation operation,
       CompletableFuture<T> work,
       BiConsumer<ByteBuf, T> replyWriter) {
@@ -406,12 +447,13 @@ final class NativeSession implements Session {
           "More than " + NativeFrontEnd.MAX_PENDING_REPLIES + " replies are pending");
     }
     pendingWork.addRequest(requestId, work);
-    registerReply(requestId, operation, work, replyWriter, 1);
+    registerReply(requestId, deadline, operation, work, replyWriter, 1);
   }
 
   /** A control message holds no permit, so that query load cannot get it refused. */
   private <T> void registerReply(
       int requestId,
+      Deadline deadline,
       Operation operation,
       CompletableFuture<T> work,
       BiConsumer<ByteBuf, T> replyWriter,
@@ -421,6 +463,7 @@ final class NativeSession implements Session {
     long startNanos = decodeStartNanos;
     connection.whenComplete(
         work,
+        deadline,
         this::checkStore,
         result -> {
           pendingWork.removeRequest(requestId, work);
@@ -431,7 +474,7 @@ final class NativeSession implements Session {
         error -> {
           pendingWork.removeRequest(requestId, work);
           releasePendingReplies(permitCount);
-          if (!work.isCancelled()) {
+          if (!work.isCancelled() || error.equals(Overload.getTimeoutError())) {
             writeError(requestId, error);
           }
         });

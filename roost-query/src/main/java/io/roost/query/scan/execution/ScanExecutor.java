@@ -103,13 +103,16 @@ public final class ScanExecutor implements AutoCloseable {
     reserveHeap(query, keyCount, heapBytes, getMaxDelayNanos(query)).close();
   }
 
-  /** As {@link #runScan}, for a request that has done no work and so can be refused. */
+  /**
+   * As {@link #runScan}, for a request that has done no work and so can be refused, and whose reply
+   * is the result of {@code task}.
+   */
   public <T> T runFirstScan(ScanQuery query, long keyCount, long outputBytes, Task<T> task)
       throws InterruptedException, ExecutionException {
     long heapBytes = estimateHeapBytes(query) + outputBytes;
-    return runWithHeap(
-        reserveHeap(query, keyCount, heapBytes, getMaxDelayNanos(query)),
-        cpu -> task.run(new LocalScan(this, cpu, query)));
+    Reservation heap = reserveHeap(query, keyCount, heapBytes, getMaxDelayNanos(query));
+    return runOnThread(
+        () -> query.releaseWithReply(heap), cpu -> task.run(new LocalScan(this, cpu, query)));
   }
 
   /**
@@ -130,7 +133,8 @@ public final class ScanExecutor implements AutoCloseable {
   /** As {@link #runScan}, for a task that allocates {@code heapBytes} in all. */
   <T> T runTask(ScanQuery query, long keyCount, long heapBytes, LeasedTask<T> task)
       throws InterruptedException, ExecutionException {
-    return runWithHeap(reserveHeap(query, keyCount, heapBytes, QueueRequest.UNLIMITED_DELAY), task);
+    Reservation heap = reserveHeap(query, keyCount, heapBytes, QueueRequest.UNLIMITED_DELAY);
+    return runOnThread(heap::close, task);
   }
 
   /** Returns the limit of each wait of a {@code query} that has done no work. */
@@ -147,7 +151,7 @@ public final class ScanExecutor implements AutoCloseable {
         query.context().client(), new QueueRequest(runningBytes, readBytes, maxDelayNanos));
   }
 
-  private <T> T runWithHeap(Reservation heap, LeasedTask<T> task)
+  private <T> T runOnThread(Runnable releaseHeap, LeasedTask<T> task)
       throws InterruptedException, ExecutionException {
     var result =
         new FutureTask<T>(() -> {
@@ -156,10 +160,12 @@ public final class ScanExecutor implements AutoCloseable {
           }
         });
     threads.execute(() -> {
-      try (heap) {
+      try {
         activeCount.incrementAndGet();
         result.run();
         activeCount.decrementAndGet();
+      } finally {
+        releaseHeap.run();
       }
     });
     try {

@@ -3,17 +3,28 @@ package io.roost.query.scan.plan;
 import io.roost.protocol.Expression;
 import io.roost.protocol.RequestContext;
 import io.roost.protocol.TaggedVersion;
+import io.roost.query.admission.Budget.Reservation;
 import io.roost.storage.SegmentVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * An expression with its segments resolved.
  *
  * @param versions one version for each segment index of {@code expression}
+ * @param replyExecutor runs tasks in order with the one that writes the result to the client
  */
 public record ScanQuery(
-    Expression expression, List<SegmentVersion> versions, RequestContext context) {
+    Expression expression,
+    List<SegmentVersion> versions,
+    RequestContext context,
+    Executor replyExecutor) {
+  /** Creates a query whose result is consumed by the thread that completes it. */
+  public ScanQuery(Expression expression, List<SegmentVersion> versions, RequestContext context) {
+    this(expression, versions, context, Runnable::run);
+  }
+
   public ScanQuery {
     versions = List.copyOf(versions);
     if (versions.size() != expression.getSegmentCount()) {
@@ -21,6 +32,14 @@ public record ScanQuery(
           "versions has %d entries, but the expression has %d segments"
               .formatted(versions.size(), expression.getSegmentCount()));
     }
+  }
+
+  /**
+   * Closes the reservation of a finished result once {@link #replyExecutor} has caught up with it.
+   * Scans therefore produce results no faster than their event loop sends them.
+   */
+  public void releaseWithReply(Reservation heap) {
+    heap.closeOn(replyExecutor);
   }
 
   /** Estimates the stored bytes that a scan of {@code keyCount} chunk keys reads. */

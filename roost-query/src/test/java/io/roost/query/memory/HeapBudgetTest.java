@@ -1,0 +1,29 @@
+package io.roost.query.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class HeapBudgetTest {
+  private static final long MIB = 1 << 20;
+
+  /** A heap of 100 MiB leaves 74 MiB for budgets. */
+  @Test
+  void shrinksBudgetsInOrderAndRestoresThem() {
+    var heap = new HeapBudget(100 * MIB);
+    var fixedBytes = new AtomicLong();
+    double[] shares = new double[2];
+    heap.addFixedHolder(fixedBytes::get);
+    heap.addElasticBudget(20 * MIB, 0.5, share -> shares[0] = share);
+    heap.addElasticBudget(40 * MIB, 0.25, share -> shares[1] = share);
+
+    double[][] rows = {{14, 1, 1}, {19, 0.75, 1}, {44, 0.5, 0.5}, {70, 0.5, 0.25}, {0, 1, 1}};
+    for (double[] row : rows) {
+      fixedBytes.set((long) (row[0] * MIB));
+      heap.updateLimits();
+      assertThat(shares).containsExactly(new double[] {row[1], row[2]}, within(1e-6));
+    }
+  }
+}
