@@ -85,7 +85,8 @@ final class BlockStore {
                 directory.openFile(LOG_NAME, CREATE, READ, WRITE),
                 settings.getMaxLogBytes());
         opened.loadIndex(settings.getMaxBlockCount());
-        files.truncateFiles(index.blocks.getEndBlock());
+        capacityBlocks = index.blocks.getEndBlock();
+        files.truncateFiles(capacityBlocks);
         log = opened;
       }
       measureCapacity();

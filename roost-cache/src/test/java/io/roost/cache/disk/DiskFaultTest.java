@@ -301,6 +301,17 @@ final class DiskFaultTest {
   }
 
   @Test
+  void shrinksItsFilesIfTheFileSystemFilledWhileItWasStopped() {
+    disk.publishSegment("other", 5000);
+    disk.startTier(8 * MIB);
+    assertThat(disk.sumFileLengths()).isGreaterThan(2 * MIB);
+
+    disk.fileSystemBytes = (64 + 1) * MIB;
+    disk.openTier(8 * MIB);
+    assertThat(disk.sumFileLengths()).isLessThan(MIB + 65_536);
+  }
+
+  @Test
   void waitsForADirectoryThatAnotherReaderUses() {
     try (var other = new DiskFixture(directory)) {
       SegmentVersion otherVersion = other.publishSegment("other", 64);
