@@ -225,6 +225,7 @@ final class CacheController {
     missWindow.unpinExpiredPages();
     readAheadWindow.unpinExpiredPages();
     importer.startTick();
+    derivingSource.advanceTick();
     batchLoader.removeEndedLoads();
     pageLoader.cancelAbandonedReads();
     directoryLoader.removeCancelledWaiters();

@@ -13,9 +13,11 @@ import io.roost.cache.memory.PageStore;
 import io.roost.cache.peer.RangeFutures;
 import io.roost.storage.SegmentVersion;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,12 @@ final class DerivingPageSource implements PageSource {
    */
   record Change(CachedVersion base, InvertedIds ids, BitSet keys) {}
 
+  /** A read waits 600-700 ms for its change, which covers the timeout of a change set's read. */
+  private static final int MAX_WAIT_TICKS = 7;
+
+  /** A read that waits for {@code change}, which completes with null at {@code endTick}. */
+  private record WaitingRead(CompletableFuture<@Nullable Change> change, long endTick) {}
+
   private final PageSource source;
   private final VersionIndex index;
   private final PageStore store;
@@ -44,6 +52,9 @@ final class DerivingPageSource implements PageSource {
    * Completes when the last derived range has been closed, so that one is on the heap at a time.
    */
   private CompletableFuture<Void> lastRange = CompletableFuture.allOf();
+
+  private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
+  private long tick;
 
   DerivingPageSource(
       PageSource source,
@@ -65,8 +76,12 @@ final class DerivingPageSource implements PageSource {
       return source.readRange(request);
     }
     var result = new CompletableFuture<FetchedRange>();
+    CompletableFuture<@Nullable Change> wait = pending.handle((change, _) -> change);
+    if (!wait.isDone()) {
+      waitingReads.add(new WaitingRead(wait, tick + MAX_WAIT_TICKS));
+    }
     var _ =
-        pending.whenCompleteAsync(
+        wait.whenCompleteAsync(
             (change, _) -> {
               CompletableFuture<Void> previous = lastRange;
               var closed = new CompletableFuture<Void>();
@@ -77,6 +92,15 @@ final class DerivingPageSource implements PageSource {
             },
             cacheThread);
     return result;
+  }
+
+  /** Sends the reads that have waited too long for their change to the source. */
+  void advanceTick() {
+    tick++;
+    while (!waitingReads.isEmpty()
+        && (waitingReads.element().endTick <= tick || waitingReads.element().change.isDone())) {
+      waitingReads.remove().change.complete(null);
+    }
   }
 
   private void answerRequest(

@@ -195,6 +195,23 @@ final class VersionDeriverTest {
   }
 
   @Test
+  void aMissReadsTheStoreIfItsChangeIsSlow() {
+    var random = new SplittableRandom(1);
+    loadFirstVersion(createSpreadIds(random, 200_000));
+    SegmentVersion next = publishChange(createSpreadIds(random, 100));
+    new VersionDeriver(fixture.cache, _ -> new CompletableFuture<>(), fixture, Runnable::run)
+        .onNewVersion(next);
+
+    int id = changedIds.first();
+    CompletableFuture<Boolean> answer = fixture.cache.load(next, id);
+    fixture.runTasks();
+    fixture.runTicks(5);
+    assertThat(answer).isNotDone();
+    fixture.runTicks(2);
+    assertThat(answer).isCompletedWithValue(contents.getLast().contains(id));
+  }
+
+  @Test
   void aVersionWithoutAChangeSetIsPrefetched() {
     var random = new SplittableRandom(1);
     loadFirstVersion(createSpreadIds(random, 200_000));
