@@ -51,9 +51,21 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void aScatteredOperandOfSeveralMibPrunesACount() throws Exception {
+    RoaringBitmap large = addDenseSegment("large", 12_000);
+    var small = new RoaringBitmap();
+    LongStream.range(0, 280)
+        .forEach(i -> small.or(large.selectRange((42 * i) << 16, (42 * i + 1) << 16)));
+    storage.addSegment("small", small);
+
+    assertThat(countAll("small AND large").get()).isEqualTo(small.getLongCardinality());
+    assertThat(storage.fetchedBytes).hasValueLessThan(20L << 20);
+  }
+
+  @Test
   void readsThatASparsePageSkipsTakeNoBuffer() throws Exception {
     RoaringBitmap large = addDenseSegment("large", 8192);
-    // Over 2 MiB, so that the plan does not read its exact keys first.
+    // Over 2 MiB, so that an export does not read its exact keys first.
     RoaringBitmap audience = large.selectRange(0, 300L << 16);
     // These two ids share a page, whose keys span over two windows of the large operand.
     audience.add(new int[] {4096 << 16, large.last()});

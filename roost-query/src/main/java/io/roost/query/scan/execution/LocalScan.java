@@ -22,6 +22,7 @@ public final class LocalScan {
   /** An operand is small if the whole scan reads this many times its bytes. */
   private static final int SMALL_OPERAND_RATIO = 16;
 
+  /** The limit of a scan that lists ids, which may stop long before it has read that operand. */
   private static final long MAX_SMALL_OPERAND_BYTES = 2 << 20;
 
   /** Reading small operands first costs a round trip, so it must be able to save this much. */
@@ -149,7 +150,8 @@ public final class LocalScan {
 
     long[] neededBytes = countNeededBytes(plan).toArray();
     long totalBytes = Arrays.stream(neededBytes).sum();
-    long smallBytes = Math.min(totalBytes / SMALL_OPERAND_RATIO, MAX_SMALL_OPERAND_BYTES);
+    long smallBytes =
+        Math.min(totalBytes / SMALL_OPERAND_RATIO, isCount ? totalBytes : MAX_SMALL_OPERAND_BYTES);
     List<Integer> smallIndexes =
         IntStream.range(0, neededBytes.length)
             .filter(i -> neededBytes[i] > 0 && neededBytes[i] <= smallBytes)
