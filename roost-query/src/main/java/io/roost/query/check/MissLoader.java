@@ -153,7 +153,7 @@ final class MissLoader {
         load);
   }
 
-  private static int getPageCount(SegmentVersion version) {
+  static int getPageCount(SegmentVersion version) {
     return CachedVersion.isReadWhole(version)
         ? 1
         : version.object().directoryLength() / PageDirectory.ENTRY_LENGTH;

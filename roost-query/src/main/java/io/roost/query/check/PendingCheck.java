@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -45,6 +46,12 @@ final class PendingCheck<T> {
   /** A larger part would approach the limit of a frame, and is sent one segment at a time. */
   private static final int MAX_PART_CELL_COUNT = 1 << 19;
 
+  /**
+   * No further request of such a part starts while those in flight may cause this many store reads.
+   * The peer admits each separately, and would refuse those that queue behind the others.
+   */
+  private static final int MAX_PEER_READ_COUNT = 2048;
+
   private static final int BASE_BYTES = 700;
   private static final int REQUEST_BYTES = 1000;
 
@@ -54,7 +61,34 @@ final class PendingCheck<T> {
   /** A row of a lookup, with its id and its answer. */
   private static final int ROUTED_CELL_BYTES = 8;
 
-  private record PeerRequest(Peer peer, List<Lookup> lookups) {}
+  private record PeerRequest(Peer peer, List<Lookup> lookups, Runnable onReply) {}
+
+  /** A part that is sent one segment at a time. */
+  private final class SplitPart {
+    private final Peer peer;
+    private final Iterator<Lookup> remainingLookups;
+    private int pendingReadCount;
+
+    SplitPart(Peer peer, List<Lookup> lookups) {
+      this.peer = peer;
+      this.remainingLookups = lookups.iterator();
+    }
+
+    void addNextRequests() {
+      while (remainingLookups.hasNext() && pendingReadCount < MAX_PEER_READ_COUNT) {
+        Lookup lookup = remainingLookups.next();
+        SegmentVersion version = request.versions().getVersion(lookup.segmentIndex);
+        int readCount = Math.min(lookup.getRowCount(), MissLoader.getPageCount(version));
+        pendingReadCount += readCount;
+        Runnable onReply =
+            () -> {
+              pendingReadCount -= readCount;
+              addNextRequests();
+            };
+        peerRequests.add(new PeerRequest(peer, List.of(lookup), onReply));
+      }
+    }
+  }
 
   private final CheckEngine engine;
   private final CheckRequest request;
@@ -224,9 +258,9 @@ final class PendingCheck<T> {
   private void addPeerRequests(Peer peer, List<Lookup> lookups) {
     int maxIdCount = Math.min(request.ids().length, countRows(lookups));
     if (peer.acceptsParts() && maxIdCount * request.getOperandCount() <= MAX_PART_CELL_COUNT) {
-      peerRequests.add(new PeerRequest(peer, lookups));
+      peerRequests.add(new PeerRequest(peer, lookups, () -> {}));
     } else {
-      lookups.forEach(lookup -> peerRequests.add(new PeerRequest(peer, List.of(lookup))));
+      new SplitPart(peer, lookups).addNextRequests();
     }
   }
 
@@ -239,6 +273,7 @@ final class PendingCheck<T> {
       Runnable onReply =
           () -> {
             forwardedIdCount -= idCount;
+            next.onReply.run();
             startPeerRequests();
           };
       // One segment needs neither the expression nor the versions of the others.

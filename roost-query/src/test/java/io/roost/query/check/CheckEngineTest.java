@@ -41,6 +41,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -728,5 +729,36 @@ class CheckEngineTest {
     assertThat(sharedChecks).allMatch(check -> check.resultNow().isMember(0));
     assertThat(engine.check(context, engine.prepare(padding + "a"), 1).resultNow().isMember(0))
         .isTrue();
+  }
+
+  @Test
+  void aWideBatchLimitsTheStoreReadsThatItAsksOfOnePeer() {
+    int[] ids = IntStream.range(0, 1000).map(key -> key << 16).toArray();
+    // 100 pages of 8 KiB chunks.
+    int[] members =
+        IntStream.range(0, 400 * 4100).map(i -> ((i / 4100) << 16) | (i % 4100 * 2)).toArray();
+    List<String> segments = IntStream.range(0, 30).mapToObj(i -> "s" + i).toList();
+    List<CompletableFuture<boolean[]>> replies = new CopyOnWriteArrayList<>();
+    var isAnswering = new CompletableFuture<Boolean>();
+    Peer peer =
+        (_, _, peerIds, _) -> {
+          replies.add(isAnswering.thenApply(_ -> new boolean[peerIds.length]));
+          return replies.getLast();
+        };
+    for (String segment : segments) {
+      fixture.publishIds(segment, members);
+      assignOwner(segment, peer);
+    }
+    fixture.resolver.pollCatalog();
+
+    // The evaluator routes a batch of this size on the calling thread.
+    var prepared = engine.prepare(String.join(" OR ", segments));
+    var result =
+        evaluator.check(
+            () -> batchContext, prepared, RequestedVersions.NONE, ids, ids.length, true);
+    assertThat(replies).hasSizeBetween(15, 21);
+    isAnswering.complete(true);
+    assertThat(result.join().toBooleans()).doesNotContain(true);
+    assertThat(replies).hasSize(30);
   }
 }
