@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.Deadline;
+import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RequestClass;
 import io.roost.protocol.RequestContext;
+import io.roost.protocol.RoostException;
 import io.roost.query.check.CheckEngine;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +48,36 @@ class ForwardingTest {
       readers.getLast().close();
       assertParities(engine, ids[8]);
       assertParities(engine, ids);
+    }
+  }
+
+  /** The checks outnumber the tokens of the retry budget. */
+  @Test
+  void everyForwardedCheckOfACollectedVersionGetsItsError() {
+    try (var fleet = new ReaderFleet()) {
+      List<ReaderServer> readers = List.of(fleet.startReader(), fleet.startReader());
+      ReaderFleet.waitForMembers(readers);
+      String key =
+          readers.getFirst().getServices().resolver().findLatestVersion("opted-out").getObjectKey();
+      fleet.publish("opted-out", 1, 6, 12, -1);
+      for (ReaderServer reader : readers) {
+        waitUntil(
+            () -> reader.getServices().resolver().findLatestVersion("opted-out").version() == 2);
+      }
+      fleet.store.delete(key);
+      for (ReaderServer reader : readers) {
+        CheckEngine engine = reader.getServices().checks();
+        var context =
+            RequestContext.of(Deadline.createUnlimited(System.nanoTime()), RequestClass.CHECK);
+        for (int i = 0; i < 1200; i++) {
+          Throwable failure =
+              engine
+                  .check(context, engine.prepare("opted-out@1"), 6)
+                  .handle((_, thrown) -> thrown)
+                  .join();
+          assertThat(RoostException.from(failure).getCode()).isEqualTo(ErrorCode.VERSION_EXPIRED);
+        }
+      }
     }
   }
 

@@ -318,6 +318,13 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     if (code == ErrorCode.OVERLOADED && deadline.isExpired(context.getNowNanos())) {
       return false;
     }
+    // Only a reader retries such an error. It is no overload, so the reader finds out for itself.
+    if (!code.isRetryable()) {
+      return (!isSameOnEveryReader(code)
+              && tryAlternative(
+                  Scope.ALL, Kind.RETRY, MAX_ATTEMPTS_AFTER_ERROR, budget::tryAcquireHedge))
+          || tryAlternative(Scope.ALL, Kind.RETRY, /* maxAttemptCount= */ 0, () -> true);
+    }
     // Any other failure is one reader's, so leaving that reader moves load and adds none.
     return code == ErrorCode.OVERLOADED
         ? tryAlternative(
