@@ -57,6 +57,10 @@ def send_with_fault(transport: httpx.HTTPTransport, request: httpx.Request) -> h
     if request.method == "GET":
         if request.url.params.get("mode") != "add":
             call.record_sent_time()
+        if request.url.params.get("mode") == "remove":
+            # The test checks the default start of removals and needs their load ids. A writer
+            # allows both to a client of 0.6.0, which lacks this parameter.
+            request.url = request.url.copy_remove_param("mode")
         return send_request(transport, request)
     if "/loads/" in request.url.path:
         call.sent_cancellation = True

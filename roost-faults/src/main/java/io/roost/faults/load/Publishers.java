@@ -135,7 +135,9 @@ public final class Publishers {
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
       arguments.add("--base=" + load.baseVersion());
     } else if (load.kind() == Event.LoadKind.QUERY) {
-      arguments.add("--allow-removals");
+      // Every attempt gets the start that the first one has recorded.
+      LoadOptions started = library.startLoad(name, LoadOptions.DEFAULT.withLoadId(load.loadId()));
+      arguments.addAll(List.of("--allow-removals", "--start-version=" + started.startVersion()));
     }
     return commands.runCommand(arguments, killDelay);
   }

@@ -101,7 +101,7 @@ final class UpdateCaller {
 
   void callAnyPublisher(Update update) throws IOException, InterruptedException {
     if (random.nextInt(3) == 0) {
-      recordCall(clients.runPublishAll(update));
+      recordCall(clients.runPublishAll(update.allowsRemovals() ? addStartVersion(update) : update));
     } else {
       callAnyClient(update);
     }

@@ -57,7 +57,7 @@ public record UpdateClients(
         .readResponse(BALANCER_TIMEOUT);
   }
 
-  /** Publishes a replacement or an addition that names no version. */
+  /** Publishes a replacement or an addition. Only one that allows removals names its start. */
   Event.UpdateCall runPublishAll(Update update) throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(commands.scratchDirectory(), "export-");
     Files.writeString(directory.resolve(update.segment() + ".txt"), formatIds(update));
@@ -68,7 +68,7 @@ public record UpdateClients(
       arguments.add("--add");
     }
     if (update.allowsRemovals()) {
-      arguments.add("--allow-removals=" + update.segment());
+      arguments.add("--allow-removals=" + update.segment() + "@" + update.startVersion());
     }
     long startMicros = trace.getTimeMicros();
     Response response = commands.runCommand(arguments, Commands.TIMEOUT);
