@@ -57,6 +57,9 @@ final class AdditionWorkload {
               LoadOptions.DEFAULT
                   .withLoadId("add-" + id)
                   .withStartVersion(checker.wasDamaged(segment) ? null : startVersion);
+          if (hasRemoval(id) && options.startVersion() == null) {
+            options = publisher.startLoad(segment, options);
+          }
           PendingUpdate addition = publisher.beginUpdate(segment, options, hasRemoval(id));
           addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(id - 1) : null));
           ids.put(addition, id);

@@ -20,6 +20,7 @@ import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.gc.GarbageCollector;
 import io.roost.storage.metadata.AnnouncementHint;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.DueMark;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.SnapshotReference;
@@ -165,12 +166,17 @@ final class Simulation {
     callMillisByLoadId.put(loadId, callMillis);
     for (int attempt = 0; attempt < 3; attempt++) {
       try {
+        // The default start is under test, which a load that can drop added ids must fix itself.
+        LoadOptions started =
+            publisher
+                .startLoad(segment, options.withAllowRemovals(false))
+                .withAllowRemovals(options.allowRemovals());
         VersionRecord record =
             isRollback
-                ? publisher.rollBackSegment(segment, old.version(), options)
+                ? publisher.rollBackSegment(segment, old.version(), started)
                 : ids.length == 0
-                    ? publisher.deleteSegment(segment, options)
-                    : publisher.publishSegment(segment, IdSet.of(ids), options);
+                    ? publisher.deleteSegment(segment, started)
+                    : publisher.publishSegment(segment, IdSet.of(ids), started);
         checker.checkAcknowledgement(loadId, record);
         // Separate machines order a first load by their wall clocks, which have a resolution of 1
         // ms.
@@ -393,7 +399,12 @@ final class Simulation {
         .hasSize(
             (int) inspector.listSegments().stream().filter(entry -> entry.data() != null).count());
     assertThat(store.list(SnapshotReference.PREFIX)).hasSize(1);
-    assertThat(store.list("gc/")).isEmpty();
+    // Only the marks of update ids that expire later may remain.
+    assertThat(store.list("gc/"))
+        .allMatch(object ->
+            DueMark.parseKey(object.key())
+                .filter(mark -> !mark.hasPassed(store.getStoreTime()))
+                .isPresent());
     assertThat(store.list(AnnouncementHint.PREFIX)).isEmpty();
     if (new MetadataReader(store).readHead().orElseThrow().log().baseSequence() > 0) {
       countEvent("trimmed_log");
