@@ -21,6 +21,7 @@ import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.publish.TimedReplacement;
 import io.roost.storage.store.ObjectStore;
 import io.roost.writer.input.InputReader;
 import java.time.Instant;
@@ -103,7 +104,12 @@ public final class QueryLoad {
     if (asOf == null || options.loadId() != null || options.baseVersion() != null) {
       return options;
     }
-    long baseVersion = EventTimeState.of(publisher.readPointer(segment), asOf).baseVersion();
+    Pointer pointer = publisher.readPointer(segment);
+    // Under the derived id, this refusal would outlast the policy change that it advises.
+    if (!pointer.policy().usesEventTime()) {
+      throw TimedReplacement.createPolicyError(segment);
+    }
+    long baseVersion = EventTimeState.of(pointer, asOf).baseVersion();
     String identity = baseVersion + " " + Events.createStamp(asOf, false) + " " + query;
     return options.withLoadId("freeze-" + UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
   }

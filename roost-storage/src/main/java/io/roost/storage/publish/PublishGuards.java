@@ -19,9 +19,7 @@ record PublishGuards(Pointer pointer, LoadOptions options) {
           "segment %s uses event time, so it takes only replacements and updates with --as-of"
               .formatted(pointer.segment());
     } else if (maxStamp != null && !pointer.policy().usesEventTime()) {
-      problem =
-          "the load has as_of, but segment %s does not use event time; publish its first version without as_of, and run `roost policy %s --event-time`"
-              .formatted(pointer.segment(), pointer.segment());
+      throw TimedReplacement.createPolicyError(pointer.segment());
     } else {
       if (maxStamp != null) {
         Events.checkNotAhead(maxStamp, now);

@@ -67,6 +67,14 @@ public final class TimedReplacement {
         : null;
   }
 
+  /** Returns the refusal of a load with an event time on a segment without that policy. */
+  public static RoostException createPolicyError(String segment) {
+    return new RoostException(
+        ErrorCode.GUARD_REFUSED,
+        "the load has as_of, but segment %s does not use event time; publish its first version without as_of, and run `roost policy %s --event-time`"
+            .formatted(segment, segment));
+  }
+
   private static String formatTime(Instant time) {
     return time.truncatedTo(ChronoUnit.MICROS).toString();
   }

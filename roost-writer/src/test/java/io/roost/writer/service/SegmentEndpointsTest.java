@@ -399,6 +399,16 @@ class SegmentEndpointsTest {
   }
 
   @Test
+  void aDatedFreezeWithoutALoadIdPublishesOnceThePolicyIsSet() {
+    sendRequest("PUT e?allow_empty=true", "");
+    String freeze = "POST e/freeze?as_of=2020-01-01T00:00:00Z";
+    String query = "{\"q\": \"a\"}";
+    assertThat(sendRequest(freeze, query).path("code").asString()).isEqualTo("guard_refused");
+    sendRequest("PATCH e/policy?revision=0&event_time=true", "");
+    assertThat(sendRequest(freeze, query).path("cardinality").asInt()).isEqualTo(3);
+  }
+
+  @Test
   void aRepeatedDatedFreezePassesItsRowCountAfterALaterEvent() {
     createEventTimeSegment();
     publisher.publishSegment("a", IdSet.of(1, 2, 3));
