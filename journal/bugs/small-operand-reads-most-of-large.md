@@ -12,4 +12,4 @@ Found by an independent model tester.
 
 **Cost.** If the exact keys prune nothing, the count reads its small operands twice: at most a sixteenth more for each.
 
-**Test.** `ScanServiceTest.aScatteredOperandOfSeveralMibPrunesACount`.
+**Test.** `ScanServiceTest.aScatteredOperandOfSeveralMibPrunesACount`. `expectedFailureAScatteredOperandOfSeveralMibPrunesAnExport` shows the rest.

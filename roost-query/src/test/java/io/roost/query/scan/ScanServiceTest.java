@@ -52,14 +52,34 @@ class ScanServiceTest extends ScanFixture {
 
   @Test
   void aScatteredOperandOfSeveralMibPrunesACount() throws Exception {
+    RoaringBitmap small = addScatteredOperands();
+    assertThat(countAll("small AND large").get()).isEqualTo(small.getLongCardinality());
+    assertThat(storage.fetchedBytes).hasValueLessThan(20L << 20);
+  }
+
+  /**
+   * The limit should be that of the count. See journal/bugs/small-operand-reads-most-of-large.md.
+   */
+  @Test
+  void expectedFailureAScatteredOperandOfSeveralMibPrunesAnExport() throws Exception {
+    RoaringBitmap small = addScatteredOperands();
+    var output = new ByteArrayOutputStream();
+    exportAll(
+            "small AND large", ExportFormat.ROARING, createSink(output, CompletableFuture.allOf()))
+        .get();
+    assertSameIds(parseRoaring(output), small);
+    assertThatThrownBy(() -> assertThat(storage.fetchedBytes).hasValueLessThan(40L << 20))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Adds {@code large}, and {@code small} with every 42nd of its chunks, which it returns. */
+  private RoaringBitmap addScatteredOperands() {
     RoaringBitmap large = addDenseSegment("large", 12_000);
     var small = new RoaringBitmap();
     LongStream.range(0, 280)
         .forEach(i -> small.or(large.selectRange((42 * i) << 16, (42 * i + 1) << 16)));
     storage.addSegment("small", small);
-
-    assertThat(countAll("small AND large").get()).isEqualTo(small.getLongCardinality());
-    assertThat(storage.fetchedBytes).hasValueLessThan(20L << 20);
+    return small;
   }
 
   @Test
