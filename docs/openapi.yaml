@@ -884,6 +884,10 @@ components:
               first_version:
                 $ref: "#/components/schemas/Version"
                 description: With id, the version from which the ids of updates are kept.
+              version:
+                $ref: "#/components/schemas/Version"
+                description: With id, the segment's version when the page was read.
+              version_tag: {$ref: "#/components/schemas/VersionTag"}
               history:
                 type: array
                 items:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import roost
@@ -159,6 +160,15 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
     observer.close()
 
 
+def test_a_rejected_message_fits_the_size_limit() -> None:
+    producer = Producer({"test.mock.num.brokers": 1})
+    message = Mock(**{"value.return_value": b"x" * 1_020_000, "key.return_value": None})
+
+    RECIPES["store_rejections"](producer, [(message, ValueError("not JSON"))])
+
+    assert "consent.rejected" in producer.list_topics(timeout=60).topics
+
+
 @pytest.fixture
 def spark(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[SparkSession]:
     with monkeypatch.context() as patch:
@@ -209,9 +219,9 @@ def test_spark_writes_a_segment_and_filters_by_one_version(
 def test_a_repeated_spark_run_replaces_the_parts_of_a_failed_job(
     client: roost.Client, spark: SparkSession, tmp_path: Path
 ) -> None:
-    directory = str(tmp_path / "run")
+    directory = str(tmp_path / "run-2027-01-10T00:00")
     spark.range(3).write.parquet(directory)
-    (tmp_path / "run/_SUCCESS").unlink()
+    Path(directory, "_SUCCESS").unlink()
 
     RECIPES["write_segment"](spark.range(5), "id", "retried", directory)
 

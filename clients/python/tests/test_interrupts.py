@@ -16,6 +16,7 @@ from typing import Any
 
 import httpx
 import pytest
+from conftest import Cluster
 from fake_readers import FakeReader
 from mock_servers import PUBLISHED, MockServers, create_error
 
@@ -266,3 +267,13 @@ def test_an_unclosed_async_client_closes_its_connections(reader: FakeReader) -> 
         assert not any(endpoint.is_usable for endpoint in endpoints)
 
     asyncio.run(abandon_client())
+
+
+def test_a_call_starts_no_thread_while_the_interpreter_finalizes(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with roost.Client(**cluster.settings) as client, monkeypatch.context() as patch:
+        patch.setattr("sys.is_finalizing", lambda: True)
+        patch.setattr("_thread.start_new_thread", lambda *_: pytest.fail("it would never run"))
+
+        assert client.publish_ids("finalizing", [1]).cardinality == 1

@@ -85,8 +85,9 @@ def test_an_id_history_sets_the_last_seen_version(servers: MockServers) -> None:
         for version, action in [(5, "unknown"), (4, "add"), (1, "replace")]
     ]
     body = {"history": history, "first_version": 1, "next_cursor": None}
+    body |= {"version": 6, "version_tag": "0123456789abcdef"}
     client = servers.create_client(httpx.Response(200, json=body))
 
     client.get_id_history("a", 7)
 
-    assert client.last_seen.get_versions("a") == {"a": 4}
+    assert client.last_seen.get_minimums("a") == {"a": [(6, "0123456789abcdef")]}

@@ -8,6 +8,7 @@ import pytest
 from conftest import Cluster
 
 import roost
+from roost._versions import SavedVersion, needs_proofs
 
 LOST_TAG = "0123456789abcdef"
 QUERIES: dict[str, Callable[[roost.Client, str], object]] = {
@@ -116,3 +117,13 @@ def test_a_freeze_records_the_versions_that_it_has_read(
     client.freeze_query("frozen-operand", "operand")
 
     assert client.last_seen.get_versions("operand") == {"operand": 2}
+
+
+@pytest.mark.parametrize(("version_count", "expected"), [(2, False), (3, True)])
+def test_two_versions_of_each_of_many_segments_need_no_proof(
+    version_count: int, expected: bool
+) -> None:
+    versions = [SavedVersion(number + 1, LOST_TAG) for number in range(version_count)]
+    minimums = {f"list-{index}": versions for index in range(40)}
+
+    assert needs_proofs(" OR ".join(minimums), minimums) == expected

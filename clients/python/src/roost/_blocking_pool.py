@@ -3,6 +3,7 @@
 import _thread
 import contextvars
 import socket
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -73,7 +74,9 @@ class BlockingPool:
             http.close()
 
     def _start_request(self, request: _Request) -> None:
-        if request.attempt.watchdog or threading.get_ident() == threading.main_thread().ident:
+        is_main_thread = threading.get_ident() == threading.main_thread().ident
+        # A thread that starts while the interpreter finalizes never runs.
+        if (request.attempt.watchdog or is_main_thread) and not sys.is_finalizing():
             # Python 3.12 starts no thread for an `atexit` function.
             with suppress(RuntimeError):
                 # `Thread.start` waits on a condition, which an interrupt can leave locked.

@@ -217,8 +217,7 @@ def _may_remove_additions(load: Load) -> bool:
             bool(options.allow_removals)
             or load.parameters.get("mode") == "remove"
             or load.method == "DELETE"
-            or (load.path.endswith("/rollback")
-            and load.method == "POST")
+            or (load.path.endswith("/rollback") and load.method == "POST")
         )
     )
 

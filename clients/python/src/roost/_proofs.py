@@ -4,6 +4,7 @@ A server that accepts versions as minimums has found their tags in the segment's
 version of its response stands for all of them. See journal/decisions/last-seen-proofs.md.
 """
 
+import random
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +22,8 @@ from .errors import RoostError
 if TYPE_CHECKING:
     from ._exchange import BeginExchange, Operation
 
+_RANDOM = random.SystemRandom()
+
 
 class VersionProver:
     """Thread-safe."""
@@ -34,7 +37,9 @@ class VersionProver:
         minimums = dict(self._last_seen.get_minimums(expression))
         if not needs_proofs(expression, minimums):
             return minimums
-        for name, versions in minimums.items():
+        # In a random order, concurrent calls share the work.
+        for name in _RANDOM.sample(list(minimums), len(minimums)):
+            versions = minimums[name] = self._last_seen.select_versions([name])[name]
             if len(versions) > 1:
                 proven: list[SavedVersion] = []
                 for start in range(0, len(versions), PROOF_VERSION_COUNT):

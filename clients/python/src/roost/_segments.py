@@ -124,12 +124,6 @@ def get_id_history(
     segment: str, id: int, *, limit: int = 100, max_version: int | None = None
 ) -> Call[IdHistory]:
     """Return the loads that named `id` or replaced all ids, in their latest `limit` versions."""
-
-    def get_newest_version(history: IdHistory) -> tuple[dict[str, int], dict[str, str]]:
-        # An `unknown` entry says nothing about `id`, and may be a lost version.
-        versions = (entry.version for entry in history.entries if entry.action != "unknown")
-        return map_version(segment, max(versions, default=0), "")
-
     return Call(
         "writer",
         "GET",
@@ -138,9 +132,11 @@ def get_id_history(
             [parse_value(IdHistoryEntry, entry) for entry in body["history"]],
             parse_value(int, body["first_version"]),
             None if body["next_cursor"] is None else int(body["next_cursor"]),
+            parse_value(int, body["version"]),
+            parse_value(str, body["version_tag"]),
         ),
         {"id": check_id(id), "limit": limit, "cursor": max_version},
-        get_result_versions=get_newest_version,
+        get_result_versions=lambda page: map_version(segment, page.version, page.version_tag),
     )
 
 

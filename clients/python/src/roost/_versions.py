@@ -24,7 +24,8 @@ PROOF_VERSION_COUNT = 64
 """The most versions in one proof. Each may cost its server a store read."""
 _BACKLOG_VERSION_COUNT = PROOF_VERSION_COUNT // 2
 _MAX_INLINE_LENGTH = 1024
-"""The characters that minimums may add to an expression, unless each segment has only one."""
+"""The characters that minimums may add to an expression, unless each segment has one or two."""
+_MAX_MINIMUM_COUNT = 256
 _MAX_EXPRESSION_LENGTH = 65_535
 # A URL's query has up to 65,536 characters in httpx, and an escaped character takes three.
 _MAX_PADDED_LENGTH = 60_000
@@ -169,9 +170,15 @@ def needs_proofs(expression: str, minimums: SavedVersions) -> bool:
         name: sum(len(version.format_minimum()) for version in versions[:_MAX_INLINE_LENGTH])
         for name, versions in minimums.items()
     }
-    return (
-        sum(lengths.get(name, 0) for name in list_unpinned_names(expression)) > _MAX_INLINE_LENGTH
+    names = list_unpinned_names(expression)
+    added_length = sum(lengths.get(name, 0) for name in names)
+    # Two versions of each of many segments cost less in the query than in a proof for each.
+    is_shallow = (
+        all(len(versions) <= 2 for versions in minimums.values())
+        and sum(len(minimums.get(name, ())) for name in names) <= _MAX_MINIMUM_COUNT
+        and 3 * (len(expression) + added_length) <= _MAX_PADDED_LENGTH
     )
+    return added_length > _MAX_INLINE_LENGTH and not is_shallow
 
 
 def _is_unpinned(operand: re.Match[str]) -> bool:

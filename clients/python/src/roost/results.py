@@ -118,6 +118,9 @@ class IdHistory:
     """Where the record starts. The ids of earlier updates have expired."""
     next_version: int | None
     """The `max_version` of the next page, or None after the last."""
+    version: int = field(default=0, compare=False)
+    """The segment's version when the page was read."""
+    version_tag: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)

@@ -139,9 +139,7 @@ final class PublishCommand extends LoadCommand {
     if (arguments.isEmpty()) {
       return null;
     }
-    IdSource source =
-        IdSource.of(
-            arguments.stream().map(resolver::resolveInput).toList(), inputFlags.getInputOptions());
+    IdSource source = IdSource.of(resolver.resolveInputs(arguments), inputFlags.getInputOptions());
     return listener -> checkEachInput(source.readIds(listener));
   }
 

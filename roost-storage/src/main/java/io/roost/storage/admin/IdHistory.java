@@ -2,6 +2,7 @@ package io.roost.storage.admin;
 
 import io.roost.protocol.Arguments;
 import io.roost.protocol.SegmentNames;
+import io.roost.protocol.TaggedVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.metadata.CombinedLoads;
@@ -37,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  * @param firstVersion where the record starts. The ids of earlier updates have expired.
  * @param entries newest first
  * @param nextVersion the {@code maxVersion} of the next page, or null after the last
+ * @param current the version that the page was read at
  */
-public record IdHistory(long firstVersion, List<Entry> entries, @Nullable Long nextVersion) {
+public record IdHistory(
+    long firstVersion, List<Entry> entries, @Nullable Long nextVersion, TaggedVersion current) {
   /** What a load did. */
   public enum Action {
     ADD,
@@ -85,6 +88,8 @@ public record IdHistory(long firstVersion, List<Entry> entries, @Nullable Long n
     fields.put("first_version", firstVersion);
     fields.put("history", entries.stream().map(Entry::getFields).toList());
     fields.put("next_cursor", nextVersion == null ? null : nextVersion.toString());
+    fields.put("version", current.number());
+    fields.put("version_tag", TaggedVersion.formatTag(current.tag()));
     return fields;
   }
 
@@ -137,7 +142,8 @@ public record IdHistory(long firstVersion, List<Entry> entries, @Nullable Long n
     return new IdHistory(
         firstVersion,
         matches.stream().limit(limit).flatMap(List::stream).toList(),
-        matches.size() > limit ? matches.get(limit).getFirst().version() : null);
+        matches.size() > limit ? matches.get(limit).getFirst().version() : null,
+        new TaggedVersion(pointer.getVersion(), pointer.history().getLast().getTag()));
   }
 
   private static List<Entry> listEntries(IdIndex.Version version, int id) {

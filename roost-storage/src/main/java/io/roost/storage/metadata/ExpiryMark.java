@@ -34,6 +34,11 @@ public record ExpiryMark(long version, StartTime start, Instant storeTime) {
     return encoder.finish();
   }
 
+  /** Returns a mark that covers no version. A publisher may lack the permission to delete one. */
+  public static byte[] encodeReset(String segment) {
+    return encodeMark(segment, 0, new StartTime(Instant.EPOCH, "", 0));
+  }
+
   private static ExpiryMark decodeMark(String key, StoredObject object) {
     return RecordDecoder.decode(
         Format.EXPIRY_MARK,

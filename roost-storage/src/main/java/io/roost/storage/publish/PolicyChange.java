@@ -68,7 +68,10 @@ final class PolicyChange {
     publisher.store.checkConditions();
     if (next.policy().expiresSegment() && !pointer.policy().expiresSegment()) {
       // A collector that reads the new policy must not find the mark of an earlier expiry.
-      publisher.store.delete(ExpiryMark.getKey(publisher.segment));
+      publisher.store.put(
+          ExpiryMark.getKey(publisher.segment),
+          ExpiryMark.encodeReset(publisher.segment),
+          WriteCondition.NONE);
     }
     if ((next.policy().expiresSegment() && !next.policy().equals(pointer.policy()))
         || !next.policy().updateRetention().equals(pointer.policy().updateRetention())) {

@@ -310,22 +310,32 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public List<ObjectSummary> listLatestVersions(String prefix, StoreRetrier retrier) {
     List<ObjectSummary> objects = new ArrayList<>();
-    if (retrier.call(() -> isVersionedSeaweedfs(prefix))) {
+    if (retrier.call(() -> mayBeVersionedSeaweedfs(prefix))) {
       collectLatestVersions(prefix, retrier, objects);
     }
     return objects;
   }
 
-  private boolean isVersionedSeaweedfs(String prefix) {
-    return sendProbe(prefix).firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS")
-        && translateFailures(
-                    "GetBucketVersioning",
-                    "",
-                    () ->
-                        client.getBucketVersioning(request ->
-                            request.bucket(bucket).overrideConfiguration(createOverrides(0))))
-                .status()
-            != null;
+  private boolean mayBeVersionedSeaweedfs(String prefix) {
+    if (!sendProbe(prefix).firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS")) {
+      return false;
+    }
+    try {
+      return translateFailures(
+                  "GetBucketVersioning",
+                  "",
+                  () ->
+                      client.getBucketVersioning(request ->
+                          request.bucket(bucket).overrideConfiguration(createOverrides(0))))
+              .status()
+          != null;
+    } catch (StoreException failure) {
+      if (failure.isTransient()) {
+        throw failure;
+      }
+      return true; // A credential for one prefix is denied this, but may list that prefix's
+      // versions.
+    }
   }
 
   /** Lists each directory separately, because SeaweedFS pages across them in the wrong order. */

@@ -21,6 +21,7 @@ import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.TimedReplacement;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -309,6 +311,23 @@ class LifetimeTest extends UpdateFixture {
     setPolicy(1.0, null, WEEK); // Setting it again does not restart it.
     collectAfter(Duration.ofDays(2));
     assertThat(readPointer().getData()).isNull();
+  }
+
+  @Test
+  void turningAnExpiryOnNeedsNoPermissionToDelete() {
+    ObjectStore restricted =
+        new InterceptingObjectStore(store) {
+          @Override
+          protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+            assertThat(operation).isNotEqualTo(Operation.DELETE);
+            return request.get();
+          }
+        };
+    try (var other = new Publisher(restricted, environment)) {
+      other.updatePolicy(
+          readPointer().segment(), policy -> policy.withChanges(null, null, null, null, WEEK));
+    }
+    assertThat(readPointer().policy().expireAfter()).isEqualTo(WEEK);
   }
 
   @ParameterizedTest

@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lists through the S3 client from servers that reply as MinIO and SeaweedFS do. */
 class ListingTest {
@@ -58,11 +60,12 @@ class ListingTest {
     assertThat(store.findObject("10%.csv", StoreRetrier.NONE)).isPresent();
   }
 
-  @Test
-  void listsTheVersionsOfEachDirectoryOnSeaweedfs() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"<Status>Enabled</Status>", "<Code>AccessDenied</Code>"})
+  void listsTheVersionsOfEachDirectoryOnSeaweedfs(String versioning) throws IOException {
     startServer(query -> {
       if (!query.contains("versions")) {
-        return query.contains("versioning") ? "<Status>Enabled</Status>" : formatPage("");
+        return query.contains("versioning") ? versioning : formatPage("");
       }
       if (!query.contains("prefix=in/en/")) {
         return "<CommonPrefixes><Prefix>in/en/</Prefix></CommonPrefixes>" + formatPage("");
@@ -102,9 +105,12 @@ class ListingTest {
         "/",
         exchange -> {
           String content = replyByQuery.apply(exchange.getRequestURI().getQuery());
-          byte[] body = ("<Result>" + content + "</Result>").getBytes(UTF_8);
+          byte[] body =
+              (content.contains("AccessDenied") ? "<Error>%s</Error>" : "<Result>%s</Result>")
+                  .formatted(content)
+                  .getBytes(UTF_8);
           exchange.getResponseHeaders().add("Server", "SeaweedFS 4.18");
-          exchange.sendResponseHeaders(200, body.length);
+          exchange.sendResponseHeaders(content.contains("AccessDenied") ? 403 : 200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });

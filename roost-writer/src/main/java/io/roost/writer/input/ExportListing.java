@@ -130,6 +130,18 @@ final class ExportListing {
                         : jobRoot.isEmpty() ? findAncestorMarker(path, probe) : Optional.empty()));
   }
 
+  /**
+   * As {@link #checkJobs}, for some of the files that are directly in the directory {@code path}.
+   */
+  static void checkNamedParts(Map<String, SeekablePart> partsByName, String path, PathProbe probe) {
+    Optional<Marker> marker =
+        probe
+            .findFile(path + "/_SUCCESS")
+            .map(file -> new Marker(file, false))
+            .or(() -> findAncestorMarker(path, probe));
+    SparkJobs.checkParts(partsByName, _ -> marker);
+  }
+
   /** Returns the nearest directory from {@code directory} up that is marked, or no partition. */
   private String findJobRoot(String directory) {
     String result = directory;

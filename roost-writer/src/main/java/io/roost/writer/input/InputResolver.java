@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 
@@ -38,6 +39,32 @@ public final class InputResolver implements AutoCloseable {
   public InputResolver(StoreLocation location, boolean checksJobs) {
     this.checksJobs = checksJobs;
     this.location = location;
+  }
+
+  /**
+   * Resolves each argument. Spark's parts that a wildcard has named get the checks of their
+   * directory.
+   */
+  public List<Input> resolveInputs(List<String> arguments) {
+    List<Input> inputs = arguments.stream().map(this::resolveInput).toList();
+    Map<Path, Map<String, SeekablePart>> partsByDirectory = new TreeMap<>();
+    for (String argument : arguments) {
+      if (checksJobs
+          && !argument.startsWith("s3://")
+          && SparkJobs.isPart(argument)
+          && Files.isRegularFile(Path.of(argument))) {
+        Path path = Path.of(argument).toAbsolutePath().normalize();
+        partsByDirectory
+            .computeIfAbsent(path.getParent(), _ -> new TreeMap<>())
+            .put(path.getFileName().toString(), openFile(path));
+      }
+    }
+    // One named part is a choice, and not an export.
+    if (partsByDirectory.values().stream().mapToInt(Map::size).sum() > 1) {
+      partsByDirectory.forEach((directory, parts) ->
+          ExportListing.checkNamedParts(parts, directory.toString(), localProbe));
+    }
+    return inputs;
   }
 
   /**

@@ -38,6 +38,10 @@ final class SparkJobs {
 
   private SparkJobs() {}
 
+  static boolean isPart(String path) {
+    return PART_PATH.matcher(path).matches();
+  }
+
   /**
    * Throws if {@code parts} may be incomplete or stale.
    *

@@ -196,7 +196,10 @@ final class LoadEndpoints {
       String query,
       LoadOptions options,
       Function<LoadOptions, Map<String, ?>> load) {
-    LoadOptions resolved = preconditions.resolveLoadId(request, options);
+    // QueryLoad gives such a freeze one load id, whichever start version each run has read.
+    boolean isDatedFreeze =
+        !query.isEmpty() && request.getAsOf() != null && options.baseVersion() == null;
+    LoadOptions resolved = isDatedFreeze ? options : preconditions.resolveLoadId(request, options);
     Supplier<Map<String, ?>> run = () -> refusals.runLoad(request, query, resolved, load);
     return resolved.loadId() == null ? runUnidentified(run) : run.get();
   }

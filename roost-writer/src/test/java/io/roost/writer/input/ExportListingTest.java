@@ -3,6 +3,7 @@ package io.roost.writer.input;
 import static io.roost.writer.input.TestInputs.assertInvalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -228,6 +229,25 @@ class ExportListingTest {
 
     writeSparkPart("export/", 0, 2);
     assertRefused("export", "come from two Spark jobs");
+  }
+
+  @Test
+  void sparkPartsThatAWildcardNamesNeedOneFinishedJob() throws IOException {
+    writeSparkPart("export/", 0, 1);
+    assertThat(resolveWildcard()).hasSize(1);
+    writeSparkPart("export/", 1, 1);
+    assertThatThrownBy(this::resolveWildcard).hasMessageContaining("there is no _SUCCESS");
+    writeFile("export/_SUCCESS", "");
+    assertThat(resolveWildcard()).hasSize(2);
+    writeSparkPart("export/", 0, 2);
+    assertThatThrownBy(this::resolveWildcard).hasMessageContaining("come from two Spark jobs");
+  }
+
+  private List<Input> resolveWildcard() throws IOException {
+    try (var resolver = new InputResolver(null, true);
+        var files = Files.list(directory.resolve("export"))) {
+      return resolver.resolveInputs(files.map(Path::toString).filter(SparkJobs::isPart).toList());
+    }
   }
 
   @Test

@@ -393,6 +393,7 @@ class SegmentEndpointsTest {
     JsonNode original = sendRequest(freeze, query);
     publisher.publishSegment("a", IdSet.of(10, 11, 12));
     assertThat(sendRequest(freeze, query)).isEqualTo(original);
+    assertThat(sendRequest(freeze + "&start_version=2", query)).isEqualTo(original);
 
     sendRequest("DELETE e?start_version=2", "");
     assertThat(sendRequest(freeze, query).path("cardinality").asInt()).isEqualTo(3);
