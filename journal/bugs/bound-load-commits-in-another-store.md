@@ -13,7 +13,7 @@ An independent model tester found it. The store id was read every 5 s, so for th
 
 While reading the code I found that a store in which no server had run yet adopted the running server's id for good. A different origin key now marks it as another store.
 
-It assumes that the endpoint leads to one store at a time; [mixed connections](bound-load-mixed-connections.md) remain open.
+It assumes that the endpoint leads to one store at a time. [Mixed connections](bound-load-mixed-connections.md) need a check of each connection; this one stays for an HTTP proxy that changes its target and keeps its clients' connections.
 
 Cost: one round trip before a swap that follows a read, and one for a request that only reads.
 

@@ -10,7 +10,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.HostPort;
 import io.roost.server.AccessToken;
 import io.roost.storage.store.StoreLocation;
-import io.roost.writer.service.WriterServer;
+import io.roost.writer.service.RestartingWriter;
 import io.roost.writer.service.WriterSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,15 +98,11 @@ final class WriterCommand implements Callable<Integer> {
             collectorFlags.createOptions(),
             collectionInterval);
     StoreLocation location = storeOptions.getLocation();
-    var server =
-        new WriterServer(
-            settings,
-            location.open(
-                StoreOptions.selectRebuildConnectionCount(),
-                StoreLocation.DEFAULT_REQUEST_TIMEOUT));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "roost-drain"));
-    LOGGER.info("Publishing to {} on {}", location, server.getAddress());
-    Thread.currentThread().join();
+    var writer =
+        new RestartingWriter(settings, location, StoreOptions.selectRebuildConnectionCount());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(writer), "roost-drain"));
+    LOGGER.info("Publishing to {} on {}", location, writer.getAddress());
+    writer.restartOnStoreChanges();
     return 0;
   }
 
@@ -131,7 +127,7 @@ final class WriterCommand implements Callable<Integer> {
     }
   }
 
-  private void stopServer(WriterServer server) {
+  private void stopServer(RestartingWriter server) {
     LOGGER.info("Draining");
     try (server) {
       LOGGER.info(

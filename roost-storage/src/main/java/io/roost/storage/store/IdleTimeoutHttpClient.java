@@ -7,6 +7,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -35,11 +36,11 @@ final class IdleTimeoutHttpClient implements SdkHttpClient {
   private static final int CHECKS_PER_TIMEOUT = 10;
 
   /** The SDK closes only the HTTP clients that it builds itself. */
-  record Factory(SdkHttpClient.Builder<?> delegate, Duration timeout)
+  record Factory(Function<AttributeMap, SdkHttpClient> delegate, Duration timeout)
       implements SdkHttpClient.Builder<Factory> {
     @Override
     public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
-      return new IdleTimeoutHttpClient(delegate.buildWithDefaults(defaults), timeout);
+      return new IdleTimeoutHttpClient(delegate.apply(defaults), timeout);
     }
   }
 

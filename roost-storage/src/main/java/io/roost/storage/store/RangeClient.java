@@ -68,7 +68,7 @@ final class RangeClient implements AutoCloseable {
     int defaultPort = isPlaintext ? 80 : 443;
     this.bucketUrl = bucketUrl;
     this.port = bucketUrl.getPort() < 0 ? defaultPort : bucketUrl.getPort();
-    this.tlsFactory = isPlaintext ? null : tls.createSocketFactory();
+    this.tlsFactory = isPlaintext ? null : tls.createContext().getSocketFactory();
     this.addresses = addresses;
     this.signer = signer;
     this.pool = new HttpConnectionPool(maxConnections);

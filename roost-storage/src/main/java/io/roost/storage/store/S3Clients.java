@@ -9,6 +9,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -16,6 +19,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4FamilyHttpSigner;
 import software.amazon.awssdk.http.auth.spi.scheme.AuthSchemeOption;
@@ -28,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3Utilities;
 import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeParams;
 import software.amazon.awssdk.services.s3.auth.scheme.S3AuthSchemeProvider;
+import software.amazon.awssdk.utils.AttributeMap;
 
 /**
  * Configures the AWS SDK: no retries, plain and signed request bodies, and a timeout on every
@@ -48,7 +53,11 @@ final class S3Clients {
   private S3Clients() {}
 
   static ObjectStore open(
-      StoreLocation location, int maxConnections, Duration timeout, boolean isForPolling) {
+      StoreLocation location,
+      int maxConnections,
+      Duration timeout,
+      boolean isForPolling,
+      @Nullable Predicate<ObjectStore> connectionCheck) {
     List<URI> endpoints = location.endpoints();
     Region region =
         location.region() == null
@@ -64,13 +73,27 @@ final class S3Clients {
             StoreCredentials.REFRESH_INTERVAL);
     if (endpoints.isEmpty()) {
       return openEndpoint(
-          location, null, region, credentials, maxConnections, timeout, isForPolling);
+          location,
+          null,
+          region,
+          credentials,
+          maxConnections,
+          timeout,
+          isForPolling,
+          connectionCheck);
     }
     List<ObjectStore> shards = new ArrayList<>();
     for (URI endpoint : endpoints) {
       shards.add(
           openEndpoint(
-              location, endpoint, region, credentials, maxConnections, timeout, isForPolling));
+              location,
+              endpoint,
+              region,
+              credentials,
+              maxConnections,
+              timeout,
+              isForPolling,
+              endpoints.size() == 1 ? connectionCheck : null));
     }
     return shards.size() == 1 ? shards.getFirst() : new ShardedObjectStore(shards);
   }
@@ -82,7 +105,8 @@ final class S3Clients {
       StoreCredentials credentials,
       int maxConnections,
       Duration timeout,
-      boolean isForPolling) {
+      boolean isForPolling,
+      @Nullable Predicate<ObjectStore> connectionCheck) {
     var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
     var addresses = new AddressRotation(NAME_SERVICE, System::nanoTime);
@@ -98,9 +122,22 @@ final class S3Clients {
             .expectContinueEnabled(false)
             .dnsResolver(addresses)
             .tlsTrustManagersProvider(tls::getTrustManagers);
+    var store = new AtomicReference<ObjectStore>();
+    Function<AttributeMap, SdkHttpClient> httpFactory = http::buildWithDefaults;
+    boolean checksConnections =
+        connectionCheck != null
+            && !SPECIAL_BUCKET.matcher(location.bucket()).matches()
+            && proxies.selectProxy(endpoint == null ? getAmazonUrl(location, region) : endpoint)
+                == null;
+    if (connectionCheck != null && checksConnections) {
+      httpFactory =
+          _ ->
+              new ConnectionCheckingHttpClient(
+                  () -> connectionCheck.test(store.get()), tls, addresses, maxConnections, timeout);
+    }
     S3Client client =
         S3Client.builder()
-            .httpClientBuilder(new IdleTimeoutHttpClient.Factory(http, timeout))
+            .httpClientBuilder(new IdleTimeoutHttpClient.Factory(httpFactory, timeout))
             .endpointOverride(endpoint)
             .forcePathStyle(endpoint != null)
             .region(region)
@@ -113,18 +150,28 @@ final class S3Clients {
                 configuration
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
                     .scheduledExecutorService(TIMER)
-                    .addExecutionInterceptor(new ListingEchoInterceptor())
-                    .addExecutionInterceptor(new MinioConnectionInterceptor()))
+                    .executionInterceptors(
+                        checksConnections
+                            ? List.of(new ListingEchoInterceptor())
+                            : List.of(
+                                new ListingEchoInterceptor(), new MinioConnectionInterceptor())))
             .build();
     RangeClient rangeClient = null;
-    if (!SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
+    if (!checksConnections && !SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
       if (proxies.selectProxy(bucketUrl) == null) {
         var signer = new GetSigner(bucketUrl, region, credentials, InstantSource.system());
         rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }
     }
-    return new S3ObjectStore(client, rangeClient, credentials, location, timeout, isForPolling);
+    var opened =
+        new S3ObjectStore(client, rangeClient, credentials, location, timeout, isForPolling);
+    store.set(opened);
+    return opened;
+  }
+
+  private static URI getAmazonUrl(StoreLocation location, Region region) {
+    return resolveBucketUrl(S3Utilities.builder().region(region).build(), location.bucket());
   }
 
   /** Returns the URL that precedes an encoded key, by the SDK's endpoint rules. */

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +128,7 @@ public record StoreLocation(
    *     limits the time without progress.
    */
   public ObjectStore open(int maxConnections, Duration requestTimeout) {
-    return S3Clients.open(this, maxConnections, requestTimeout, false);
+    return S3Clients.open(this, maxConnections, requestTimeout, false, null);
   }
 
   /**
@@ -135,7 +136,20 @@ public record StoreLocation(
    * the SDK, at a tenth of the CPU time, and so keep no connection open for a write that follows.
    */
   public ObjectStore openForPolling(int maxConnections, Duration requestTimeout) {
-    return S3Clients.open(this, maxConnections, requestTimeout, true);
+    return S3Clients.open(this, maxConnections, requestTimeout, true, null);
+  }
+
+  /**
+   * As {@link #open(int, Duration)}, but a connection carries no request before {@code check} has
+   * run. The GETs that {@code check} makes on its thread use that connection. It throws to refuse
+   * the connection, and returns false to run again before the connection's next request.
+   *
+   * <p>Not checked are the shards of a test store, Outposts aliases, connections to an HTTP proxy,
+   * and those of a server without keep-alive.
+   */
+  public ObjectStore openWithConnectionCheck(
+      int maxConnections, Duration requestTimeout, Predicate<ObjectStore> check) {
+    return S3Clients.open(this, maxConnections, requestTimeout, false, check);
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -42,11 +41,11 @@ final class StoreTls {
     return trustManagers;
   }
 
-  SSLSocketFactory createSocketFactory() {
+  SSLContext createContext() {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trustManagers, null);
-      return context.getSocketFactory();
+      return context;
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException("cannot create a TLS context", failure);
     }

@@ -31,4 +31,9 @@ public record WriterSettings(
     Arguments.checkRange(
         "--gc-interval in seconds", collectionInterval.toSeconds(), 1, Integer.MAX_VALUE);
   }
+
+  WriterSettings withListenAddress(HostPort address) {
+    return new WriterSettings(
+        address, token, tls, maxLoadCount, readTimeout, collector, collectionInterval);
+  }
 }

@@ -71,7 +71,7 @@ class IdentityCheckingStoreTest {
     }
   }
 
-  /** After a DNS change, only the requests on new connections reach the other store. */
+  /** An HTTP balancer sends the requests of one connection to different stores. */
   @Test
   void expectedFailureAnUploadThatReachesAnotherStoreIsNotCommitted() throws Exception {
     ObjectStore store = target;

@@ -1,0 +1,184 @@
+package io.roost.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roost.bitmap.IdSet;
+import io.roost.devstore.TestStore;
+import io.roost.protocol.HostPort;
+import io.roost.server.AccessToken;
+import io.roost.storage.StorePin;
+import io.roost.storage.gc.CollectorOptions;
+import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreLocation;
+import io.roost.storage.store.WriteCondition;
+import io.roost.writer.service.RestartingWriter;
+import io.roost.writer.service.WriterSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a DNS change, open connections reach one store and new connections another. */
+@Timeout(120)
+class MixedConnectionsTest {
+  private final List<Socket> proxiedSockets = new CopyOnWriteArrayList<>();
+  @AutoClose private TestStore production;
+  @AutoClose private TestStore staging;
+  @AutoClose private ObjectStore productionStore;
+  @AutoClose private ObjectStore stagingStore;
+  @AutoClose private ServerSocket proxy;
+  private volatile TestStore target;
+  private StoreLocation location;
+
+  @BeforeEach
+  void startStores(@TempDir Path directory) throws Exception {
+    production = TestStore.start(directory.resolve("production"));
+    staging = TestStore.start(directory.resolve("staging"));
+    productionStore = createLocation(production.getEndpoint().getPort()).open();
+    stagingStore = createLocation(staging.getEndpoint().getPort()).open();
+    publishSegment(productionStore, IdSet.of(1));
+    publishSegment(stagingStore, IdSet.of(1));
+    publishSegment(stagingStore, IdSet.of(2));
+    target = production;
+    proxy = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
+    location = createLocation(proxy.getLocalPort());
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  @Test
+  void anUploadOnANewConnectionDoesNotReachTheOtherStore() throws Exception {
+    productionStore.put("large", new byte[1 << 20], WriteCondition.NONE);
+    var pin = new StorePin();
+    try (ObjectStore store =
+            location.openWithConnectionCheck(4, Duration.ofSeconds(60), pin::checkConnection);
+        InputStream occupyingStream = store.openStream("large")) {
+      target = staging;
+
+      assertThatThrownBy(() -> store.put("data/x", new byte[1], WriteCondition.NONE))
+          .hasMessageContaining("another store");
+      assertThat(stagingStore.get("data/x")).isEmpty();
+      pin.awaitOtherStore();
+      assertThat(occupyingStream.readAllBytes()).hasSize(1 << 20);
+      store.put("data/x", new byte[1], WriteCondition.NONE);
+      assertThat(productionStore.get("data/x")).isPresent();
+    }
+  }
+
+  @Test
+  void aWriterFollowsTheEndpointByRestartingOnItsPort() throws Exception {
+    var settings =
+        new WriterSettings(
+            new HostPort("127.0.0.1", 0),
+            new AccessToken("secret"),
+            null,
+            2,
+            Duration.ofMinutes(1),
+            CollectorOptions.DEFAULT,
+            Duration.ofHours(1));
+    try (var writer = new RestartingWriter(settings, location, 64)) {
+      Thread restarter = Thread.startVirtualThread(() -> restartUntilInterrupted(writer));
+      try {
+        assertThat(sendLoad(writer, 1)).isEqualTo(200);
+        target = staging;
+        for (Socket socket : proxiedSockets) {
+          socket.close();
+        }
+
+        while (!canReadVersion(writer)) {
+          Thread.sleep(50);
+        }
+        assertThat(sendLoad(writer, 2)).isEqualTo(200);
+      } finally {
+        restarter.interrupt();
+      }
+    }
+    try (var first = new Publisher(productionStore);
+        var second = new Publisher(stagingStore)) {
+      assertThat(first.readVersion("a")).isEqualTo(2);
+      assertThat(second.readVersion("a")).isEqualTo(3);
+    }
+  }
+
+  private boolean canReadVersion(RestartingWriter writer) throws InterruptedException {
+    try {
+      return sendRequest(createRequest(writer, "a/version")) == 200;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static int sendLoad(RestartingWriter writer, int base) throws Exception {
+    return sendRequest(
+        createRequest(writer, "a?base=" + base).PUT(HttpRequest.BodyPublishers.ofString("7")));
+  }
+
+  private static HttpRequest.Builder createRequest(RestartingWriter writer, String path) {
+    return HttpRequest.newBuilder(
+            URI.create("http://" + writer.getAddress() + "/v1/segments/" + path))
+        .header("Authorization", "Bearer secret");
+  }
+
+  private static int sendRequest(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+
+  private static void restartUntilInterrupted(RestartingWriter writer) {
+    try {
+      writer.restartOnStoreChanges();
+    } catch (InterruptedException _) {
+      // The test has ended.
+    }
+  }
+
+  private static StoreLocation createLocation(int port) {
+    return StoreLocation.parse("s3://bucket", "http://127.0.0.1:" + port).withCredentials("a", "b");
+  }
+
+  private static void publishSegment(ObjectStore store, IdSet ids) {
+    try (var publisher = new Publisher(store)) {
+      publisher.publishSegment("a", ids);
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = proxy.accept();
+        proxiedSockets.add(client);
+        var server = new Socket(InetAddress.getLoopbackAddress(), target.getEndpoint().getPort());
+        Thread.startVirtualThread(() -> copyBytes(client, server));
+        Thread.startVirtualThread(() -> copyBytes(server, client));
+      }
+    } catch (IOException _) {
+      // The proxy is closed.
+    }
+  }
+
+  private static void copyBytes(Socket source, Socket destination) {
+    try (source;
+        destination) {
+      source.getInputStream().transferTo(destination.getOutputStream());
+    } catch (IOException _) {
+      // The other direction has closed both sockets.
+    }
+  }
+}

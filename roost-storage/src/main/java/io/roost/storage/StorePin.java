@@ -1,0 +1,58 @@
+package io.roost.storage;
+
+import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreLocation;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * Restricts a client to the first store that it reaches, as the check of {@link
+ * StoreLocation#openWithConnectionCheck}. After a change of DNS or of a TCP balancer, open
+ * connections and new ones can reach different stores. Thread-safe.
+ *
+ * <p>Two keys, which exist from the first publish, tell stores apart by their ETags and times. The
+ * origin key has random content. The probe key is the one that an operator deletes in a disk
+ * snapshot, which keeps times.
+ */
+public final class StorePin {
+  private final Map<String, String> pinnedVersionsByKey = new ConcurrentHashMap<>();
+  private final CountDownLatch otherStoreLatch = new CountDownLatch(1);
+
+  /** Throws if {@code connection} reaches another store. Returns false while a key is unpinned. */
+  public boolean checkConnection(ObjectStore connection) {
+    boolean hasOrigin = checkKey(connection, RestoreGuard.ORIGIN_KEY);
+    try {
+      return checkKey(connection, ConditionCheckingStore.PROBE_KEY) && hasOrigin;
+    } catch (StoreException failure) {
+      // An unreadable probe key must not stop all loads.
+      if (hasOrigin && otherStoreLatch.getCount() > 0) {
+        return true;
+      }
+      throw failure;
+    }
+  }
+
+  /** Returns once a connection has been refused. */
+  public void awaitOtherStore() throws InterruptedException {
+    otherStoreLatch.await();
+  }
+
+  /** Returns whether {@code key} exists. */
+  private boolean checkKey(ObjectStore connection, String key) {
+    // Before the request, whose response may be older than the first publish.
+    boolean wasPinned = pinnedVersionsByKey.containsKey(key);
+    String version =
+        connection.get(key).map(object -> object.etag() + object.lastModified()).orElse(null);
+    if (version == null
+        ? wasPinned
+        : !version.equals(pinnedVersionsByKey.computeIfAbsent(key, _ -> version))) {
+      otherStoreLatch.countDown();
+      throw new StoreException(
+              StoreException.Kind.UNAVAILABLE, "A new connection reached another store")
+          .markRetriesExhausted();
+    }
+    return version != null;
+  }
+}
