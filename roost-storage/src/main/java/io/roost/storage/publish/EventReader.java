@@ -12,6 +12,7 @@ import io.roost.storage.metadata.UpdateMarker;
 import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -137,6 +138,7 @@ final class EventReader {
 
   /** A damaged or collected update fails only the searches that are older than it. */
   private void readUpdates(List<Version> updates, List<? extends EventSearch> active) {
+    StoreRetrier retrier = publisher.environment.createRetrier();
     NavigableMap<Integer, RoostException> failures = new ConcurrentSkipListMap<>();
     publisher.environment.forEachInParallel(
         IntStream.range(0, updates.size()).boxed().toList(),
@@ -146,7 +148,10 @@ final class EventReader {
           try {
             // Every search that needs an earlier version fails at the later one.
             if (failures.floorKey(index) == null) {
-              var _ = callWithPermits(update.idCount, () -> passEvents(update.record, active));
+              // No permit is held between attempts, which would stall other segments.
+              var _ =
+                  retrier.readVerified(() ->
+                      callWithPermits(update.idCount, () -> passEvents(update.record, active)));
             }
           } catch (StoreException failure) {
             throw failure;
@@ -164,7 +169,7 @@ final class EventReader {
         isRecovered(record)
             ? UpdateIds.recoverEvents(publisher.metadata, record)
                 .orElseThrow(() -> UpdateIds.createExpiryError(record))
-            : UpdateIds.readIds(publisher.metadata, record).getEvents();
+            : UpdateIds.readIds(new MetadataReader(publisher.store), record).getEvents();
     active.stream()
         .filter(search -> search.searchedVersion < record.version())
         .forEach(search -> search.acceptEvents(events));
@@ -230,7 +235,8 @@ final class EventReader {
   }
 
   private <T> T callWithPermits(long idCount, Supplier<T> read) {
-    int permitCount = Math.clamp(idCount, MAX_ID_COUNT / PARALLELISM, MAX_ID_COUNT);
+    // The small reads of one pass take at most half of the permits.
+    int permitCount = Math.clamp(idCount, MAX_ID_COUNT / (2 * PARALLELISM), MAX_ID_COUNT);
     permits.acquireUninterruptibly(permitCount);
     try {
       return read.get();

@@ -46,7 +46,7 @@ public final class Publisher implements AutoCloseable {
   private final VersionTimeline timeline;
   private final ObjectVerifier verifier;
   private final Semaphore scanPermits = HistoryLinks.createScanPermits();
-  private final Semaphore eventPermits = EventReader.createPermits();
+  final Semaphore eventPermits = EventReader.createPermits();
 
   /** In order of last use. Guarded by {@code this}. */
   private final LinkedHashMap<String, SegmentPublisher> segments = new LinkedHashMap<>();

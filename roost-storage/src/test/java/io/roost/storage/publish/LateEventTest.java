@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.TimeSource;
 import io.roost.storage.UpdateFixture;
 import io.roost.storage.VirtualThreads;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -99,6 +103,49 @@ class LateEventTest extends UpdateFixture {
     target.checkUpdate(update);
 
     assertThat(maxActiveCount).hasValueBetween(1, 3);
+  }
+
+  @Test
+  void aThrottledSearchHoldsNoPermitBetweenItsAttempts() {
+    publishEvent(1, false, start.plusSeconds(1));
+    var target = new AtomicReference<Publisher>();
+    var attemptCount = new AtomicInteger();
+    List<Integer> freeCounts = new ArrayList<>();
+    TimeSource observedTime =
+        new TimeSource() {
+          @Override
+          public long nanoTime() {
+            return time.nanoTime();
+          }
+
+          @Override
+          public long currentTimeMillis() {
+            return time.currentTimeMillis();
+          }
+
+          @Override
+          public void sleep(Duration duration) {
+            if (attemptCount.get() > 0) {
+              freeCounts.add(target.get().eventPermits.availablePermits());
+            }
+            time.sleep(duration);
+          }
+        };
+    target.set(
+        createPublisher(
+            new StorageEnvironment(
+                observedTime, new Random(1), Runnable::run, Duration.ofSeconds(30)),
+            Operation.GET,
+            request -> {
+              if (attemptCount.incrementAndGet() <= 3) {
+                throw new StoreException(StoreException.Kind.THROTTLED, "injected failure");
+              }
+              return request.get();
+            }));
+
+    target.get().setChange(target.get().beginUpdate("list", OPTIONS), createAddition(start, 2));
+
+    assertThat(freeCounts).containsOnly(EventReader.createPermits().availablePermits());
   }
 
   @Test
