@@ -143,7 +143,9 @@ class LateEventTest extends UpdateFixture {
               return request.get();
             }));
 
-    target.get().setChange(target.get().beginUpdate("list", OPTIONS), createAddition(start, 2));
+    PendingUpdate update = target.get().beginUpdate("list", OPTIONS);
+    target.get().setChange(update, createAddition(start, 2));
+    target.get().checkUpdate(update);
 
     assertThat(freeCounts).containsOnly(EventReader.createPermits().availablePermits());
   }
