@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** The head held only the URL.
 
-**Fix.** A manifest names the store's endpoint and the nonce and time of `guard/origin`. A store with that origin is accepted through any endpoint. With another origin it needs the same address and a record in common with the backup, as after a restore in place. For a manifest of 0.6.0 the record suffices. The check precedes the first write.
+**Fix.** A manifest names the store's endpoint and the nonce and time of `guard/origin`. A store needs that address ([at first](backup-location-accepts-disk-clone.md) the origin sufficed). With another origin it also needs a record in common with the backup, as after a restore in place. For a manifest of 0.6.0 the record suffices. The check precedes the first write.
 
 **Rejected.** The store id: only servers create it. The origin alone: its loss would end all backups. The history alone: staging is often a restored copy of production.
 
@@ -14,4 +14,4 @@ Found by an independent model tester.
 
 **Cost.** A store that moves to another server needs a new location.
 
-**Test.** `BackupSafetyTest.refusesAnotherStoreWithTheSameUrl` and `acceptsItsStoreAtAnotherEndpointWithANewOriginAndAfterARestoreInPlace`.
+**Test.** `BackupSafetyTest.refusesAnotherStoreWithTheSameUrl` and `acceptsItsStoreWithANewOriginAndAfterARestoreInPlace`.

@@ -269,7 +269,12 @@ final class BackupLocation {
 
   /** Fails with {@code corrupt_data} unless all {@code packs} are intact. */
   void verifyPacks(List<Blob> packs) {
-    environment.forEachInParallel(packs, PACK_PARALLELISM, blob -> visitPack(blob, _ -> {}));
+    visitPacks(packs, _ -> {});
+  }
+
+  /** As {@link #verifyPacks}, and passes each pack to the thread-safe {@code visitor}. */
+  void visitPacks(List<Blob> packs, Consumer<Pack> visitor) {
+    environment.forEachInParallel(packs, PACK_PARALLELISM, blob -> visitPack(blob, visitor));
   }
 
   /** Returns a view in which a ranged read of any key reads {@code blob}. */

@@ -19,6 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -48,6 +51,9 @@ final class HistoryCopier {
 
   /** The auxiliary entries of the previous copy that are needed if the store has lost them. */
   private final Map<String, Pack.Entry> fallbackEntries = new LinkedHashMap<>();
+
+  /** The keys of update ids that a repair has declared lost, until their entries are added. */
+  private final Set<String> lostKeys = new ConcurrentSkipListSet<>();
 
   private long copiedVersion;
   private long previousKeptVersion;
@@ -112,10 +118,15 @@ final class HistoryCopier {
     }
   }
 
-  /** Copies the history up to the pointer's version. */
-  Result finishCopy() {
+  /**
+   * Copies the history up to the pointer's version.
+   *
+   * @param previousPacks passes the previous copy's packs to a visitor
+   */
+  Result finishCopy(Consumer<Consumer<Pack>> previousPacks) {
     // The marker is copied last, so that it covers all ids that expired meanwhile.
     copyVersions();
+    copyLostIds(previousPacks);
     copyAuxiliaryKeys();
     List<Pack.Entry> tail = new ArrayList<>(versions.tail);
     tail.addAll(auxiliary.tail);
@@ -165,9 +176,33 @@ final class HistoryCopier {
           UpdateIds.estimateBufferBytes(update),
           () ->
               UpdateIds.readContent(metadata, update)
-                  .map(content -> new Pack.Entry(UpdateIds.getKey(update), "", content))
-                  .ifPresent(versions::addEntry));
+                  .ifPresent(content -> addUpdateIds(UpdateIds.getKey(update), content)));
     }
+  }
+
+  private void addUpdateIds(String key, byte[] content) {
+    if (HistoryKeyKind.isLoss(key, content)) {
+      lostKeys.add(key);
+    } else {
+      versions.addEntry(new Pack.Entry(key, "", content));
+    }
+  }
+
+  /** A declared loss is worse than the previous content. */
+  private void copyLostIds(Consumer<Consumer<Pack>> previousPacks) {
+    if (lostKeys.isEmpty()) {
+      return;
+    }
+    previousPacks.accept(pack -> {
+      for (Pack.Entry entry : pack.entries()) {
+        if (lostKeys.contains(entry.key()) && entry.isIntact(pointer.segment())) {
+          lostKeys.remove(entry.key());
+          versions.addEntry(entry);
+        }
+      }
+    });
+    lostKeys.forEach(
+        key -> versions.addEntry(new Pack.Entry(key, "", HistoryKeyKind.encodeLoss(key))));
   }
 
   private void copyAuxiliaryKeys() {

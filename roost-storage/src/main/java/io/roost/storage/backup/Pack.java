@@ -18,6 +18,13 @@ record Pack(List<Entry> entries) {
               () -> HistoryKeyKind.verifyContent(segment, key, content))
           .isPresent();
     }
+
+    /** Returns whether this is a repair's substitute, which a later repair may replace. */
+    boolean isSubstitute() {
+      return HistoryKeyKind.isLoss(key, content)
+          || (HistoryKeyKind.of(key) == HistoryKeyKind.RECORD
+              && VersionRecord.decode(key, content).isReconstructed());
+    }
   }
 
   /** Returns the entries other than a tail pack's pointer. */

@@ -15,9 +15,12 @@ import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCopier {
   /** Each attempt lasts longer than the retention time, so more of them would not help. */
   private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** Each read may return the largest update's ids. */
+  private static final int SUBSTITUTE_PARALLELISM = 4;
 
   /**
    * The facts that all segments of a run share.
@@ -143,7 +149,8 @@ final class SegmentCopier {
     if (previous != null) {
       reusePacks(history, previous, tail, isContinued);
     }
-    HistoryCopier.Result packs = history.finishCopy();
+    HistoryCopier.Result packs =
+        history.finishCopy(visitor -> visitVersionPacks(previous, tail, visitor));
     byte[] tailContent = packs.tail().encode();
     boolean isTailUnchanged =
         previous != null
@@ -200,10 +207,7 @@ final class SegmentCopier {
   private void reusePacks(
       HistoryCopier history, SegmentCopy previous, @Nullable Pack tail, boolean isContinued) {
     String segment = previous.segment();
-    if (tail != null
-        && isContinued
-        && !run.isFull()
-        && tryReuse(segment, () -> location.verifyPacks(previous.versionPacks()))) {
+    if (tail != null && isContinued && !run.isFull() && areVersionsReusable(previous, tail)) {
       history.reuseVersions(previous, tail);
     }
     for (Blob blob : previous.auxiliaryPacks()) {
@@ -222,6 +226,41 @@ final class SegmentCopier {
       history.addFallbackEntries(entries);
     } else {
       history.reuseAuxiliaryEntries(entries);
+    }
+  }
+
+  /** Returns false if a pack is damaged, or a repair has replaced one of its substitutes. */
+  private boolean areVersionsReusable(SegmentCopy previous, Pack tail) {
+    Queue<Pack.Entry> substitutes = new ConcurrentLinkedQueue<>();
+    Consumer<Pack> collector =
+        pack ->
+            pack.listHistoryEntries(Lookup.BY_VERSION).stream()
+                .filter(Pack.Entry::isSubstitute)
+                .forEach(substitutes::add);
+    collector.accept(tail);
+    return tryReuse(
+            previous.segment(), () -> location.visitPacks(previous.versionPacks(), collector))
+        && !environment
+            .mapInParallel(List.copyOf(substitutes), SUBSTITUTE_PARALLELISM, this::isReplaced)
+            .contains(true);
+  }
+
+  private boolean isReplaced(Pack.Entry substitute) {
+    return metadata
+        .readLargeObject(substitute.key(), content -> !Arrays.equals(content, substitute.content()))
+        .orElse(false);
+  }
+
+  /** Visits those packs of {@code copy} that hold update ids and are intact. */
+  private void visitVersionPacks(
+      @Nullable SegmentCopy copy, @Nullable Pack tail, Consumer<Pack> visitor) {
+    if (tail != null) {
+      visitor.accept(tail);
+    }
+    if (copy != null) {
+      for (Blob blob : copy.versionPacks()) {
+        var _ = tryReuse(copy.segment(), () -> location.visitPack(blob, visitor));
+      }
     }
   }
 

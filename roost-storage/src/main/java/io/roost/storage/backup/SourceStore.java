@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * have a bucket of that name.
  *
  * @param address the endpoint and the URL, or empty in a backup of release 0.6.0
- * @param originId {@link RestoreGuard#readOriginId}, which is the same through every endpoint, and
+ * @param originId {@link RestoreGuard#readOriginId}, which a snapshot of the disks shares, and which
  *     changes if its key is lost or the store is restored
  */
 record SourceStore(String address, String originId) {
@@ -28,17 +28,17 @@ record SourceStore(String address, String originId) {
   }
 
   /**
-   * Returns whether this store, which {@code metadata} reads, is that of {@code manifest}: the same
-   * origin, or a continuation of its history at the same address. A copy elsewhere is another
-   * store.
+   * Returns whether this store, which {@code metadata} reads, is that of {@code manifest}: it has
+   * the same address, and the same origin or a continuation of its history. No read can tell a
+   * second endpoint of that store from a snapshot that has taken other loads.
    */
   boolean matchesBackup(Manifest manifest, BackupLocation location, MetadataReader metadata) {
     SourceStore recorded = manifest.source();
-    if (!originId.isEmpty() && originId.equals(recorded.originId)) {
-      return true;
-    }
     if (!recorded.equals(UNKNOWN) && !address.equals(recorded.address)) {
       return false;
+    }
+    if (!originId.isEmpty() && originId.equals(recorded.originId)) {
+      return true;
     }
     Set<String> segments = metadata.listPointerEtags().keySet();
     List<SegmentCopy> published =

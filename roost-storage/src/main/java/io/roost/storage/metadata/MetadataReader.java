@@ -281,7 +281,7 @@ public final class MetadataReader {
   }
 
   /** As {@link #readObject}, with {@link ObjectStore#downloadContent}. */
-  <T> Optional<T> readLargeObject(String key, Function<byte[], T> decoder) {
+  public <T> Optional<T> readLargeObject(String key, Function<byte[], T> decoder) {
     return retrier.readVerified(() -> store.downloadContent(key).map(decoder));
   }
 

@@ -7,9 +7,11 @@ import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.catalog.CatalogWriter;
+import io.roost.storage.metadata.HistoryKeyKind;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.SegmentPolicy;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
@@ -141,6 +143,41 @@ class BackupSafetyTest extends BackupFixture {
   }
 
   @Test
+  void aFullBackupKeepsTheCopyOfUpdateIdsThatWereDeclaredLost() {
+    createBackup();
+    String key = listKeys("history/opted-out/updates/").getFirst();
+    byte[] expected = readContent(key);
+    store.put(key, HistoryKeyKind.encodeLoss(key), WriteCondition.NONE);
+
+    assertThat(createBackup(store, location, FULL).errors()).isEmpty();
+
+    assertThat(restoreAndVerify(location).get(key).orElseThrow().content()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesALostKeyAgainOnceItIsRepaired(boolean isRecord) {
+    String key =
+        isRecord
+            ? VersionRecord.getKey("opted-out", 1)
+            : listKeys("history/opted-out/updates/").getFirst();
+    byte[] expected = readContent(key);
+    store.put(
+        key,
+        isRecord
+            ? VersionRecord.createLost("opted-out", 1).encode()
+            : HistoryKeyKind.encodeLoss(key),
+        WriteCondition.NONE);
+    assertThat(createBackup().errors()).isEmpty();
+    assertThat(createBackup().copiedCount()).isZero();
+    store.put(key, expected, WriteCondition.NONE);
+
+    assertThat(createBackup().errors()).isEmpty();
+
+    assertThat(restoreAndVerify(location).get(key).orElseThrow().content()).isEqualTo(expected);
+  }
+
+  @Test
   void aDamagedSegmentKeepsItsCopyAcrossAConfirmedRestoreUntilItIsRepaired() {
     publisher.publishSegment("vip", IdSet.of(1));
     ObjectStore old = new InMemoryObjectStore();
@@ -203,8 +240,13 @@ class BackupSafetyTest extends BackupFixture {
     restoreBackup(clone, location);
     List<ObjectSummary> expected = location.list("");
 
+    // The last one has the same keys and times, as a snapshot of the disks does.
     for (ObjectStore other :
-        List.of(reloaded, setEndpoint(reloaded, "http://b"), setEndpoint(clone, "http://b"))) {
+        List.of(
+            reloaded,
+            setEndpoint(reloaded, "http://b"),
+            setEndpoint(clone, "http://b"),
+            setEndpoint(store, "http://b"))) {
       assertThatThrownBy(() -> createBackup(other, location, FULL))
           .hasMessageContaining("its own location");
     }
@@ -213,11 +255,8 @@ class BackupSafetyTest extends BackupFixture {
   }
 
   @Test
-  void acceptsItsStoreAtAnotherEndpointWithANewOriginAndAfterARestoreInPlace() {
+  void acceptsItsStoreWithANewOriginAndAfterARestoreInPlace() {
     createBackup();
-    assertThat(createBackup(setEndpoint(store, "http://alias"), location, KEEP_ONE).errors())
-        .isEmpty();
-    assertThat(createBackup().errors()).isEmpty();
 
     store.delete("guard/origin");
     addIds(new Publisher(store, environment), "opted-out", 20);

@@ -15,7 +15,10 @@ import io.roost.storage.backup.LoggedLoad.Rollback;
 import io.roost.storage.backup.Replayer.Start;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -208,6 +212,39 @@ class ReplayTest extends BackupFixture {
     sendToBoth(restored, "opted-out", addition, "event-7");
 
     assertThat(restored.readCurrentIds("opted-out")).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoadThatSpansTheBackupIsReplayedAndItsRedeliveryChangesNothing(boolean isRollback) {
+    sendLoad("opted-out", new Replacement(List.of(1, 2), null));
+    sendLoad("opted-out", new Replacement(List.of(1, 3), null));
+    LoadOptions options = OPTIONS.withLoadId("spanning").withStartVersion(2L);
+    var _ = publisher.startLoad("opted-out", options);
+    sendLoad("opted-out", new Addition(List.of(7), null, false));
+    createBackup();
+    Function<Publisher, VersionRecord> load =
+        target -> {
+          if (isRollback) {
+            return target.rollBackSegment("opted-out", 1, options);
+          }
+          PendingUpdate update = target.beginUpdate("opted-out", options);
+          target.setChange(update, IdUpdate.of(null, LoggedLoad.encodeIds(List.of(3))));
+          target.createBatch(update).publishUpdates(() -> {});
+          return update.awaitResult();
+        };
+    Change change =
+        isRollback
+            ? new Rollback(1, List.of(1, 2), List.of(log.getLast()))
+            : new Removal(List.of(3), null);
+    long version = load.apply(publisher).version();
+    log.add(new LoggedLoad("opted-out", change, "spanning", version, getCurrentTime()));
+
+    StoreClient restored = restoreAndReplay(Start.BY_VERSION);
+
+    long replayedVersion = restored.publisher().readVersion("opted-out");
+    ignoreRefusal(() -> load.apply(restored.publisher()).version());
+    assertThat(restored.publisher().readVersion("opted-out")).isEqualTo(replayedVersion);
   }
 
   private StoreClient restoreAndReplay(Start start) {

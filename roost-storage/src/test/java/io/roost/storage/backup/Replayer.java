@@ -75,9 +75,13 @@ final class Replayer {
         deleteIfExpired(load.segment(), load.time());
       }
       try {
-        replayLoad(load);
+        replayLoad(load, start == Start.BY_VERSION ? load.loadId() : null);
       } catch (RoostException failure) {
-        if (start == Start.BY_VERSION || failure.getCode() != ErrorCode.SEGMENT_NOT_FOUND) {
+        if (start == Start.BY_VERSION && failure.getCode() == ErrorCode.CONFLICT) {
+          // Writers and commands cancel the load id of an update that conflicts with its base.
+          var _ = publisher.cancelLoad(load.segment(), load.loadId());
+          replayLoad(load, null);
+        } else if (start == Start.BY_VERSION || failure.getCode() != ErrorCode.SEGMENT_NOT_FOUND) {
           throw failure;
         }
       }
@@ -112,9 +116,9 @@ final class Replayer {
         && load.version() <= row.version();
   }
 
-  private void replayLoad(LoggedLoad load) {
+  private void replayLoad(LoggedLoad load, @Nullable String loadId) {
     String segment = load.segment();
-    LoadOptions options = OPTIONS.withLoadId(start == Start.BY_VERSION ? load.loadId() : null);
+    LoadOptions options = OPTIONS.withLoadId(loadId);
     switch (load.change()) {
       case Rollback rollback -> replayRollback(segment, rollback, options);
       case Freeze(var operand, var version) ->
