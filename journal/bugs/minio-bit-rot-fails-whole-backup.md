@@ -6,7 +6,7 @@ Found by an independent model tester.
 
 **Cause.** Only wrong bytes counted as damage, since the tests injected nothing else.
 
-**Fix.** `UnreadableKeyStore` reports a key as `corrupt_data` if its reads fail for the retry timeout, a listing and a read beside it then succeed, and it fails once more. Backups and restores use it for all reads of the location, and backups for the store. A directory's read error, such as EIO, takes the same path.
+**Fix.** `UnreadableKeyStore` reports a key as `corrupt_data` if its reads fail for the retry timeout, a listing and [a read of another key](read-fault-discards-intact-backups.md) then succeed, and it fails once more. Backups and restores use it for all reads of the location, and backups for the store. A directory's read error, such as EIO, takes the same path.
 
 **Remainder.** A rebuild of the catalog still fails on an unreadable pointer until that is deleted. A wrong verdict there would make an intact segment unknown to every reader.
 

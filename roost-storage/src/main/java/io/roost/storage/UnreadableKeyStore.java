@@ -5,8 +5,11 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,13 +17,18 @@ import java.util.function.Supplier;
 
 /**
  * Reports a key as {@code corrupt_data} if its reads fail for the retry timeout in a store that
- * answers other requests. That is how a store with its own checksums, such as MinIO, reports a
+ * returns other keys' content. That is how a store with its own checksums, such as MinIO, reports a
  * damaged disk block. Thread-safe.
  *
  * <p>It is no proof that the stored bytes are lost. So use it only to skip a key, to write the same
  * bytes again, or where an operator has requested the key's replacement.
  */
 public final class UnreadableKeyStore extends InterceptingObjectStore {
+  /** The keys beside a damaged one may be damaged too. */
+  private static final int MAX_PROBE_COUNT = 4;
+
+  private static final int MAX_PROBE_BYTES = 1 << 20;
+
   private final ObjectStore store;
   private final StoreRetrier retrier;
 
@@ -77,11 +85,30 @@ public final class UnreadableKeyStore extends InterceptingObjectStore {
     };
   }
 
-  /** The listing reaches every shard, and the read shows that the failure is specific to a key. */
+  /**
+   * The listings reach every shard. Only the content of another key shows that the failure is
+   * specific to {@code key}, since a fault can spare listings and missing keys.
+   */
   private boolean isStoreAvailable(String key) {
     try {
       var _ = store.findObject(key, StoreRetrier.NONE);
       var _ = store.get(key + "-probe");
+      return store.listFirstObjects("", "", StoreRetrier.NONE).stream()
+          .filter(object -> object.length() > 0 && !object.key().equals(key))
+          .filter(object -> !failuresByKey.containsKey(object.key()))
+          .sorted(Comparator.comparingLong(ObjectSummary::length))
+          .limit(MAX_PROBE_COUNT)
+          .anyMatch(this::isReadable);
+    } catch (StoreException _) {
+      return false;
+    }
+  }
+
+  /** A large object is read only in part. */
+  private boolean isReadable(ObjectSummary object) {
+    byte[] prefix = new byte[(int) Math.min(object.length(), MAX_PROBE_BYTES)];
+    try {
+      store.getRange(object.key(), 0, MemorySegment.ofArray(prefix));
       return true;
     } catch (StoreException _) {
       return false;

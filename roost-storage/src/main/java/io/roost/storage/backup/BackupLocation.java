@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -77,7 +78,7 @@ final class BackupLocation {
     List<Blob> manifests =
         MetadataReader.ignoreCorruption(this::readHead)
             .flatMap(stored -> stored.map(StoredHead::head))
-            .orElseGet(this::rebuildHead)
+            .orElseGet(() -> rebuildHead(_ -> {}))
             .manifests();
     if (manifests.isEmpty()) {
       throw Arguments.createError(store.getUrl() + " holds no complete backup");
@@ -339,20 +340,42 @@ final class BackupLocation {
                 BackupHead.decode(object.content()), WriteCondition.ifMatch(object.etag())));
   }
 
-  /** Returns the head of a location whose own is lost, or that never had one. */
-  private BackupHead rebuildHead() {
+  /**
+   * Returns the head of a location whose own is lost, or that never had one.
+   *
+   * @param onUnreadable gets each blob that the head omits although it may be a manifest
+   */
+  private BackupHead rebuildHead(Consumer<Blob> onUnreadable) {
     List<Blob> blobs =
         listBlobs().stream().sorted(Comparator.comparingLong(Blob::backupNumber)).toList();
     if (blobs.isEmpty()) {
       return new BackupHead("", 0, 0, List.of(), 0);
     }
     hasRebuiltHead = true;
+    Set<Blob> unreadable = ConcurrentHashMap.newKeySet();
+    Predicate<Blob> isReadableManifest =
+        blob -> {
+          Optional<Boolean> result = MetadataReader.ignoreCorruption(() -> isManifest(blob));
+          if (result.isEmpty()) {
+            unreadable.add(blob);
+          }
+          return result.orElse(false);
+        };
     List<Blob> manifests =
         environment
-            .mapInParallel(blobs, PARALLELISM, blob -> Optional.of(blob).filter(this::isManifest))
+            .mapInParallel(blobs, PARALLELISM, blob -> Optional.of(blob).filter(isReadableManifest))
             .stream()
             .flatMap(Optional::stream)
             .toList();
+    // A blob that a manifest names is an object or a pack.
+    for (Blob manifest : manifests) {
+      if (!unreadable.isEmpty()) {
+        MetadataReader.ignoreCorruption(() -> readManifest(manifest)).stream()
+            .flatMap(Manifest::streamBlobs)
+            .forEach(unreadable::remove);
+      }
+    }
+    unreadable.forEach(onUnreadable);
     long lastNumber = blobs.getLast().backupNumber();
     return new BackupHead("", lastNumber, 0, manifests, lastNumber);
   }
@@ -366,10 +389,16 @@ final class BackupLocation {
         case NOT_FOUND, INVALID_RANGE -> false;
         default -> throw failure;
       };
-    } catch (RoostException _) {
-      return false; // The blob is unreadable.
     }
     return Manifest.matchesPrefix(prefix);
+  }
+
+  /** A stored head without an intact manifest would cause the deletion of that backup. */
+  private void refuseUnreadableBlob(Blob blob) {
+    throw new RoostException(
+        ErrorCode.STORE_UNAVAILABLE,
+        "%s in %s cannot be rebuilt, because %s is unreadable and may be a manifest; run the backup again, or delete that key if it stays unreadable"
+            .formatted(BackupHead.KEY, store.getUrl(), blob.getKey()));
   }
 
   private BackupHead updateHead(UnaryOperator<BackupHead> update) {
@@ -380,7 +409,9 @@ final class BackupLocation {
           Optional<Optional<StoredHead>> read = MetadataReader.ignoreCorruption(this::readHead);
           StoredHead current =
               read.flatMap(Function.identity())
-                  .orElseGet(() -> new StoredHead(rebuildHead(), WriteCondition.IF_ABSENT));
+                  .orElseGet(() ->
+                      new StoredHead(
+                          rebuildHead(this::refuseUnreadableBlob), WriteCondition.IF_ABSENT));
           BackupHead next = update.apply(current.head());
           if (!next.equals(current.head())) {
             // An unreadable head has no ETag. If this deletes a later head, that is rebuilt too.

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * have a bucket of that name.
  *
  * @param address the endpoint and the URL, or empty in a backup of release 0.6.0
- * @param originId {@link RestoreGuard#readOriginId}, which a snapshot of the disks shares, and which
- *     changes if its key is lost or the store is restored
+ * @param originId {@link RestoreGuard#readOriginId}, which a snapshot of the disks shares, and
+ *     which changes if its key is lost or the store is restored
  */
 record SourceStore(String address, String originId) {
   static final SourceStore UNKNOWN = new SourceStore("", "");

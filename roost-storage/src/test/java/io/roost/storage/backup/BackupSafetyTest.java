@@ -24,6 +24,8 @@ import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -288,6 +290,52 @@ class BackupSafetyTest extends BackupFixture {
         .extracting(Blob::backupNumber)
         .containsExactly(1L, 2L, 3L);
     assertThat(readPointers(restoreAndVerify(damaged))).isEqualTo(readPointers(store));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedReadsOfIntactKeysChangeNothingAtTheLocation(boolean areOtherKeysReadable) {
+    createBackup(store, location, KEEP_THREE);
+    createBackup(store, location, KEEP_THREE);
+    List<ObjectSummary> expected = location.list("backup-");
+    // The only blob of the second backup is its manifest.
+    ObjectStore failing =
+        failReads(key -> !areOtherKeysReadable || key.equals(BackupHead.KEY) || key.endsWith("-2"));
+
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> createBackup(store, failing, KEEP_THREE));
+
+    assertThat(location.list("backup-")).isEqualTo(expected);
+  }
+
+  @Test
+  void aRestoreSkipsNoSegmentWhileNoKeyIsReadable() {
+    createBackup();
+    ObjectStore target = createStore();
+    ObjectStore failing = failReads(_ -> !target.list("guard/restore-id").isEmpty());
+
+    assertFails(
+        ErrorCode.STORE_UNAVAILABLE,
+        () ->
+            Restore.restoreBackup(
+                target,
+                failing,
+                environment,
+                new Restore.Options(null, true),
+                new TransferProgress()));
+
+    restoreBackup(target, location);
+    assertThat(readPointers(target)).isEqualTo(readPointers(store));
+  }
+
+  /** Returns a view of the location that fails the reads of the existing keys in {@code filter}. */
+  private ObjectStore failReads(Predicate<String> filter) {
+    Set<Operation> reads = Set.of(Operation.GET, Operation.GET_RANGE, Operation.OPEN_STREAM);
+    return createView(
+        location,
+        (operation, key, request) ->
+            reads.contains(operation) && filter.test(key) && location.get(key).isPresent()
+                ? throwTimeout()
+                : request.get());
   }
 
   @ParameterizedTest
