@@ -150,15 +150,16 @@ class MainTest {
       var exitCode =
           CompletableFuture.supplyAsync(
               () -> runCommand("export", "a", "-o", file.toString(), "--reader", reader));
-      for (String response : responses) {
+      for (int index = 0; index < responses.length; ) {
         try (Socket socket = server.accept()) {
           var request =
               new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
-          assertThat(request.lines().takeWhile(line -> !line.isEmpty()))
-              .first()
-              .asString()
-              .startsWith("GET /v1/export?");
-          socket.getOutputStream().write(response.getBytes(US_ASCII));
+          List<String> head = request.lines().takeWhile(line -> !line.isEmpty()).toList();
+          // A slow export also sends health checks, which it may abandon.
+          if (!head.isEmpty() && !head.getFirst().startsWith("GET /healthz")) {
+            assertThat(head.getFirst()).startsWith("GET /v1/export?");
+            socket.getOutputStream().write(responses[index++].getBytes(US_ASCII));
+          }
         }
       }
       return exitCode.join();
