@@ -52,11 +52,13 @@ def raise_at_step(step_index: int, error: BaseException) -> Iterator[list[BaseEx
             raised.append(error)
             raise error
 
+    gc.disable()  # The finalizer of another test's client is no step, and ignores exceptions.
     sys.setprofile(handle_event)
     try:
         yield raised
     finally:
         sys.setprofile(None)
+        gc.enable()
 
 
 @dataclass
