@@ -12,3 +12,4 @@ These now keep [8 bits of it](../decisions/repeats-without-checksums.md). `Erasu
   I found this by reading, and `ErasureTest.expectedFailureNoKeyTellsTheIdByWhichTwoVersionsDiffer` shows the dependence. A salt would have to be inside every object, which changes the object format.
   It would also end the comparison of a replacement's repeat, which needs a permanent fingerprint. I did not attempt it.
 - An HTTP update without a `load_id` gets a hash of its request, which can be searched too. A secret salt would have to be the same at every writer for as long as a copy can arrive. Not attempted; the manual says to send a load id.
+  `SegmentEndpointsTest.expectedFailureADefaultLoadIdDoesNotIdentifyTheAddedId` runs the search.

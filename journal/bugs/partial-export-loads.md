@@ -15,3 +15,4 @@ So a running copy that already has its marker still loads, as do parts whose nam
 **Cost.** Appended directories, and jobs that write no marker, need the option.
 
 **Tests.** `ExportListingTest.sparkPartsNeedOneFinishedJob`, `aSuccessMarkerDoesNotCoverTheLaterJobOfAnotherPartition` and `PublishAllCommandTest.acceptsAnUnmarkedSparkExportOnlyWithTheOption`.
+`ExportListingTest.expectedFailureACopyInProgressWithItsSuccessMarkerIsRefused` shows the running copy.

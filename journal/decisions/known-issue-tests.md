@@ -27,6 +27,27 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | A disk cache reads a whole version | `DiskChangeTest` |
 | Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
+| [A dead reader stays in the member list](../bugs/dead-reader-awaits-disk-backlog.md) | `PlannerTest`, for the planner's wait only |
+| [An unreachable planner keeps its lease](../bugs/unreachable-planner-keeps-lease.md) | `MemberStateMachineTest` |
+| [A damaged key leaves the fleet without a planner](../bugs/minio-bit-rot-blocks-planner.md) | `MemberStateMachineTest`, except for `members/store-id` |
+| [503s for the lease throttle data reads](../bugs/unreadable-lease-stops-data-reads.md) | `StoreReadQueueTest` |
+| [An intact disk cache is reported as corrupt](../bugs/index-replay-reports-corruption.md) | `DiskFaultTest` |
+| [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
+| [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
+| [A named token cancels the load of a bare token](../bugs/add-right-settles-command-load.md) | `LoadIdTest` |
+| [An overstated event time overrules later events](../bugs/wrong-event-time.md) | `EventTimeTest` |
+| [A redelivered addition applies again after a repair](../bugs/redelivery-after-repair.md) | `VersionGapTest` |
+| [A head that was put back with its guard goes unnoticed without a writer](../bugs/head-and-guard-restored.md) | `CatalogDamageTest` |
+| [An HTTP balancer sends an upload to another store](../bugs/bound-load-mixed-connections.md) | `IdentityCheckingStoreTest` |
+| [A start accepts a truncated token file](../bugs/partial-token-file-grants-all-rights.md) | `TokenFileTest` |
+| [go-redis takes a partial count for a reply](../bugs/go-redis-partial-line.md) | `RedisClientFaultTest` |
+| [An export with a small operand reads much of the large one](../bugs/small-operand-reads-most-of-large.md) | `ScanServiceTest` |
+| `verify` misses a lost start or abort record; a backup below an unmounted volume succeeds; a location accepts a restored copy at the same address | `BackupKnownIssuesTest`, three |
+| [A copy in progress loads if it has its `_SUCCESS`](../bugs/partial-export-loads.md) | `ExportListingTest` |
+| [Cut-off text](../bugs/silent-text-loss.md), [ids in directory names](../bugs/partition-holds-ids.md) or [a wrong `--quoting`](../bugs/wrong-quoting-option.md) load wrong ids | `test_an_input_with_the_bytes_of_a_valid_one_is_refused` in `tools/known-issues/test_inputs.py` |
+| [A summary row loads as an id](../bugs/total-loads-as-id.md) | Two cases of `test_a_total_with_an_unknown_label_is_refused`, in the same file |
+| [A short `Content-Length` cuts the last id](../bugs/late-surplus-bytes.md) | `test_a_body_that_continues_after_its_content_length_is_refused`, in the same file |
+| [A damaged input without a usable checksum loads](../bugs/input-without-checksum.md) | `test_a_damaged_object_without_a_usable_checksum_is_refused`, in the same file |
 
 The other expected failures in `tools/known-issues` show the [assumptions](../../docs/guarantees.md#assumptions).
 

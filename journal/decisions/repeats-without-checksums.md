@@ -14,6 +14,7 @@ Any permanent test that tells one 32-bit id from all others also finds it, by se
 
 The 8 bits are the same function in every record, so more records of an id reveal nothing more: 2^24 ids remain. They detect 255 of 256 reuses, so a systematic one fails within its first requests.
 Someone with a few candidates can still rule most of them out. With `--update-retention 0s` the comparison stays exact.
+`LoadIdTest.expectedFailureARepeatWithOtherIdsIsRefusedAfterTheUpdateRetention` shows a reuse that passes.
 
 `UpdateMatcher` reads the ids on the caller's thread, outside the batch. A first attempt reads nothing, and a repeat one object, which the repeats of a version share.
 A test's bound on history reads therefore rose by one for each repeat. If the ids are damaged, the summary decides.

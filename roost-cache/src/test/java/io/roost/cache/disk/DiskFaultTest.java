@@ -17,6 +17,8 @@ import io.roost.storage.SegmentVersion;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -109,6 +111,45 @@ final class DiskFaultTest {
 
     assertThat(disk.countUnansweredIds(next, disk.listSampleIds(next)))
         .isEqualTo(disk.listSampleIds(next).length);
+  }
+
+  /** A known issue: see journal/bugs/index-replay-reports-corruption.md. */
+  @Test
+  void expectedFailureAProbeDuringTheIndexReplayCountsNoCorruption() throws IOException {
+    Path log = disk.fileDirectory.resolve(BlockStore.LOG_NAME);
+    disk.startTier(3 * MIB);
+    disk.openTier(3 * MIB);
+    byte[] firstRecords = Files.readAllBytes(log);
+    disk.catalog.clear();
+    disk.runNextSweep();
+    disk.publishSegment("successor", 2200);
+    disk.startTier(3 * MIB);
+    disk.openTier(3 * MIB);
+    int[] ids = disk.listSampleIds(version);
+    assertThat(firstRecords).isNotEmpty();
+    assertThat(Files.readAllBytes(log)).startsWith(firstRecords);
+    assertThat(disk.countUnansweredIds(version, ids)).isEqualTo(ids.length);
+    assertThat(disk.tier.getStatistics().failureCounts()).doesNotContainKey(DiskFailure.CORRUPT);
+
+    // A record with a valid checksum and a partial run throws, which leaves the replay unfinished
+    // after firstRecords, without a second thread.
+    disk.close();
+    byte[] partialRecord = new byte[2 * Long.BYTES + 1];
+    Files.write(
+        log,
+        ByteBuffer.allocate(firstRecords.length + 2 * Integer.BYTES + partialRecord.length)
+            .put(firstRecords)
+            .putInt(partialRecord.length)
+            .putInt(DiskBlock.computeChecksum(MemorySegment.ofArray(partialRecord)))
+            .put(partialRecord)
+            .array());
+    assertThatExceptionOfType(BufferUnderflowException.class)
+        .isThrownBy(() -> disk.openTier(3 * MIB));
+    assertThat(disk.countUnansweredIds(version, ids)).isEqualTo(ids.length);
+
+    var failureCounts = disk.tier.getStatistics().failureCounts();
+    assertThatExceptionOfType(AssertionError.class)
+        .isThrownBy(() -> assertThat(failureCounts).doesNotContainKey(DiskFailure.CORRUPT));
   }
 
   @Test

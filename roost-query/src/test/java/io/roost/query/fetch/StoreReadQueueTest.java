@@ -4,6 +4,7 @@ import static io.roost.cache.load.RangeFetcher.Priority.CHECK;
 import static io.roost.cache.load.RangeFetcher.Priority.PREFETCH;
 import static io.roost.cache.load.RangeFetcher.Priority.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.fetch.ThrottledFleet.Reader;
@@ -59,6 +60,28 @@ class StoreReadQueueTest {
       assertThat(counts.getMin()).as("seed %d", seed).isGreaterThan(3 * 30);
       assertThat(fleet.throttledCount).as("seed %d", seed).isLessThan(fleet.requestCount / 7);
     }
+  }
+
+  /** A known issue: see journal/bugs/unreadable-lease-stops-data-reads.md. */
+  @Test
+  void expectedFailureAThrottledLeaseFailsNoDataRead() {
+    String leaseKey = "members/planner";
+    var fleet = new ThrottledFleet(0);
+    Reader reader = fleet.addReader();
+    reader.addLeaseReads(leaseKey);
+    Workload misses = reader.addWorkload(5, fleet.createKeys(256), CHECK, 1);
+    fleet.runSeconds(60);
+    assertThat(misses.completedCount).isGreaterThan(misses.offeredCount * 98 / 100);
+
+    fleet.rateLimitsByKey.put(leaseKey, 0.001);
+    misses.offeredCount = 0;
+    misses.completedCount = 0;
+    fleet.runSeconds(60);
+
+    assertThat(fleet.throttledCount).isBetween(149L, 151L);
+    assertThatThrownBy(
+            () -> assertThat(misses.completedCount).isGreaterThan(misses.offeredCount * 98 / 100))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

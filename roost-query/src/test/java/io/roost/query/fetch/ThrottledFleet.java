@@ -89,6 +89,17 @@ final class ThrottledFleet {
       return workload;
     }
 
+    /** Reads {@code key} as often as a planner reads its lease. */
+    void addLeaseReads(String key) {
+      repeat(
+          () -> 400 * MILLISECOND,
+          () -> {
+            long sentNanos = nowNanos;
+            sendRequest(
+                key, isThrottled -> queue.recordReservedResponse(isThrottled, sentNanos, nowNanos));
+          });
+    }
+
     private void runTimer() {
       maxPollAgeNanos = Math.max(maxPollAgeNanos, nowNanos - confirmedNanos);
       for (Request request; (request = queue.pollExpiredRead(nowNanos)) != null; ) {

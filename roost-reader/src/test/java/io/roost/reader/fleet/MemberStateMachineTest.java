@@ -6,6 +6,7 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.cache.LoadProgress;
 import io.roost.protocol.ErrorCode;
@@ -25,7 +26,9 @@ import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Instant;
@@ -40,11 +43,13 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** This reader's clock is an hour ahead, and the planner answers no request for a renewal. */
 final class MemberStateMachineTest {
@@ -80,7 +85,8 @@ final class MemberStateMachineTest {
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private long nowNanos;
   private long taskCount;
-  private final ObjectStore objects = new InMemoryObjectStore(Instant::now);
+  private final ObjectStore backend = new InMemoryObjectStore(Instant::now);
+  private final ObjectStore objects = new DamagedStore();
   private final FleetStore store = new FleetStore(objects, Runnable::run, Runnable::run);
   private final FleetDriver driver =
       new FleetDriver(
@@ -100,6 +106,12 @@ final class MemberStateMachineTest {
   private LoadProgress progress = new LoadProgress(0, 0, 0);
   private List<Long> coldIncarnations = List.of();
   private ReportMessage lastReport;
+  private List<Member> probeResponders = List.of();
+
+  /** The key whose reads are throttled until it is overwritten, or null. */
+  private String damagedKey;
+
+  private int damagedReadCount;
 
   @BeforeEach
   void startMember() {
@@ -175,6 +187,39 @@ final class MemberStateMachineTest {
     runTicks(10_000);
     assertThat(store.readLease().join().writtenAtMillis()).isEqualTo(1_000_000);
     assertThat(driver.isPlanner()).isFalse();
+  }
+
+  @Test
+  void aPlannerLosesItsLeaseIfNeitherReportsNorProbesArrive() {
+    assertThat(contestLease(/* answersProbes= */ false)).isEqualTo(Registration.of(PEER));
+  }
+
+  /** A known issue: see journal/bugs/unreachable-planner-keeps-lease.md. */
+  @Test
+  void expectedFailureAPlannerLosesItsLeaseIfOnlyItsProbesArrive() {
+    Registration holder = contestLease(/* answersProbes= */ true);
+
+    assertThat(holder).isIn(Registration.of(SELF), Registration.of(PEER));
+    assertThatThrownBy(() -> assertThat(holder).isEqualTo(Registration.of(PEER)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: see journal/bugs/minio-bit-rot-blocks-planner.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {PlannerLease.KEY, SavedAssignment.KEY})
+  void expectedFailureAnUnreadableKeyDoesNotPreventPlanning(String key) {
+    damagedKey = key;
+    reportError = ErrorCode.READER_UNAVAILABLE;
+    runTicks(70_000);
+    boolean hasSavedAssignment = backend.get(SavedAssignment.KEY).isPresent();
+
+    assertThat(damagedReadCount).isPositive();
+    damagedKey = null;
+    runTicks(10_000);
+    assertThat(driver.isPlanner()).isTrue();
+    assertThat(backend.get(SavedAssignment.KEY)).isPresent();
+    assertThatThrownBy(() -> assertThat(hasSavedAssignment).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -299,6 +344,36 @@ final class MemberStateMachineTest {
     assertThat(readLimit).isBetween(98.0, 102.0);
   }
 
+  /**
+   * Makes this reader the planner of three members, and returns the lease's holder after 10 s in
+   * which no peer's report arrives and {@link #PEER} tries to acquire the lease.
+   */
+  private Registration contestLease(boolean answersProbes) {
+    List<Member> peers = List.of(PEER, new Member("third", new HostPort("localhost", 4), 4, ""));
+    probeResponders = answersProbes ? peers : List.of();
+    assignment = Assignment.createDefault(List.of(SELF, PEER, peers.getLast()), 1 << 30);
+    runTicks(1000);
+    reportError = ErrorCode.READER_UNAVAILABLE;
+    assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
+    reportError = null;
+
+    for (int attempt = 0; attempt < 20; attempt++) {
+      PlannerLease update =
+          store
+              .readLease()
+              .join()
+              .findUpdate(
+                  Registration.of(PEER),
+                  Registration.of(SELF),
+                  new VirtualScheduler().getWallMillis());
+      if (update != null) {
+        store.writeLease(update).join();
+      }
+      runTicks(500);
+    }
+    return store.readLease().join().holder();
+  }
+
   private void assertTakesLeaseAfter(long minMillis) {
     runTicks(minMillis);
     assertThat(store.readLease().join().holder()).isEqualTo(PLANNER);
@@ -320,6 +395,26 @@ final class MemberStateMachineTest {
 
   private void giveLeaseToPlanner() {
     store.writeLease(new PlannerLease(PLANNER, 1_000_000, false, WriteCondition.NONE)).join();
+  }
+
+  /** Answers as MinIO does for an object that is damaged on its disk. */
+  private final class DamagedStore extends InterceptingObjectStore {
+    DamagedStore() {
+      super(backend);
+    }
+
+    @Override
+    protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+      if (operation == Operation.GET && key.equals(damagedKey)) {
+        damagedReadCount++;
+        throw new StoreException(StoreException.Kind.THROTTLED, "503 SlowDownRead for " + key);
+      }
+      T response = request.get();
+      if (operation == Operation.PUT && key.equals(damagedKey)) {
+        damagedKey = null;
+      }
+      return response;
+    }
   }
 
   private final class VirtualScheduler implements Scheduler {
@@ -353,7 +448,11 @@ final class MemberStateMachineTest {
 
     @Override
     public CompletableFuture<StatusMessage> sendProbe(Registration peer, StatusMessage ownStatus) {
-      return new CompletableFuture<>();
+      return probeResponders.stream()
+          .filter(member -> Registration.of(member).equals(peer))
+          .map(member -> completedFuture(new StatusMessage(member, MemberState.ACTIVE)))
+          .findAny()
+          .orElseGet(CompletableFuture::new);
     }
 
     @Override

@@ -42,6 +42,28 @@ class LoadIdTest extends UpdateFixture {
     assertThat(publishBatch(List.of(beginUpdate(NAMED, twin))).version()).isEqualTo(2);
   }
 
+  /** A known issue: see journal/decisions/repeats-without-checksums.md. */
+  @Test
+  void expectedFailureARepeatWithOtherIdsIsRefusedAfterTheUpdateRetention() {
+    int otherId =
+        IntStream.range(8, 10_000)
+            .filter(id -> createAddition(id).summary().equals(createAddition(7).summary()))
+            .findFirst()
+            .orElseThrow();
+    Runnable addOtherId =
+        () -> new Publisher(store, environment).addIds("list", IdSet.of(otherId), NAMED);
+    publisher.addIds("list", IdSet.of(7), NAMED);
+    addId(1);
+    runCollections(2);
+    assertFails(ErrorCode.INVALID_ARGUMENT, addOtherId);
+    time.sleep(Duration.ofDays(91));
+    runCollections(2);
+
+    assertThatThrownBy(() -> assertFails(ErrorCode.INVALID_ARGUMENT, addOtherId))
+        .hasMessageContaining("Expecting code to raise a throwable");
+    assertContent("list", 1, 7);
+  }
+
   @Test
   void aCopyWithCollidingIdsInTheSameBatchIsRefused() {
     PendingUpdate first = beginUpdate(NAMED, createAddition(7 ^ COLLISION_MASK));

@@ -231,6 +231,22 @@ class ExportListingTest {
     assertRefused("export", "come from two Spark jobs");
   }
 
+  /** A known issue: the same files are a whole copy of a job whose other partitions were empty. */
+  @Test
+  void expectedFailureACopyInProgressWithItsSuccessMarkerIsRefused() throws IOException {
+    for (String prefix : List.of("source/", "copy/")) {
+      writeFile(prefix + "_SUCCESS", "");
+    }
+    writeSparkPart("source/", 0, 1);
+    writeSparkPart("source/", 1, 1);
+    now = now.plusSeconds(60);
+    writeSparkPart("copy/", 0, 1);
+    assertPartCount("source", 2);
+
+    assertThatThrownBy(() -> assertRefused("copy", "_SUCCESS"))
+        .hasMessageContaining("Expecting code to raise a throwable");
+  }
+
   @Test
   void sparkPartsThatAWildcardNamesNeedOneFinishedJob() throws IOException {
     writeSparkPart("export/", 0, 1);

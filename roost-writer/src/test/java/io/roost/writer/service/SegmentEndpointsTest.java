@@ -24,10 +24,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -212,6 +214,27 @@ class SegmentEndpointsTest {
     assertThat(sendRequest(request, body).path("code").asString()).isEqualTo("segment_not_found");
     assertThatThrownBy(() -> assertThat(preview.has("code")).isTrue())
         .isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: the version record keeps the load id after the update's ids are erased. */
+  @Test
+  void expectedFailureADefaultLoadIdDoesNotIdentifyTheAddedId() {
+    String target = "a?mode=add&start_version=1";
+    assertThat(sendRequest("PUT " + target, "1234").path("version").asLong()).isEqualTo(2);
+    var metadata = new MetadataReader(backend);
+    String loadId = metadata.readRecord(metadata.readPointer("a").pointer(), 2).loadId();
+    assertThat(loadId).isNotBlank();
+
+    List<Integer> matchingIds =
+        IntStream.range(0, 10_000)
+            .filter(id -> {
+              byte[] request = ("PUT /v1/segments/" + target + "\n" + id).getBytes(UTF_8);
+              var digest = ByteBuffer.wrap(BodyDigests.createDigest("SHA-256").digest(request));
+              return loadId.startsWith(new UUID(digest.getLong(), digest.getLong()).toString());
+            })
+            .boxed()
+            .toList();
+    assertThatThrownBy(() -> assertThat(matchingIds).isEmpty()).hasMessageContaining("[1234]");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
@@ -44,6 +45,25 @@ final class PlannerTest {
     runTicks(planner, 1, createMembers(0, 3), 2);
 
     assertThat(planner.getAssignment().serving()).isEqualTo(serving);
+  }
+
+  /** A known issue: see journal/bugs/dead-reader-awaits-disk-backlog.md. */
+  @Test
+  void expectedFailureADeadMemberIsRemovedWhileTheSurvivorsAreNotWarm() {
+    fleet.runSeconds(5);
+    assertThat(fleet.getServingMembers()).hasSize(3);
+    fleet.isWarm = false;
+    Member deadMember = fleet.reportingMembers.removeLast();
+    fleet.runSeconds(10);
+    List<Member> servingMembers = fleet.getServingMembers();
+
+    assertThat(fleet.getAssignment().target().topology().getMembers())
+        .isEqualTo(fleet.reportingMembers);
+    fleet.isWarm = true;
+    fleet.runSeconds(1);
+    assertThat(fleet.getServingMembers()).isEqualTo(fleet.reportingMembers);
+    assertThatThrownBy(() -> assertThat(servingMembers).doesNotContain(deadMember))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
