@@ -70,6 +70,7 @@ public final class StoreIdentity implements AutoCloseable {
   /** The nonces that an empty store has replaced. A restore of their store may follow. */
   private volatile List<String> noncesOfEmptiedStore = List.of();
 
+  private volatile boolean wasProbeUnreadable;
   private volatile boolean wasRejected;
   private volatile boolean isRestoreRunning;
   private volatile boolean isClosed;
@@ -161,15 +162,16 @@ public final class StoreIdentity implements AutoCloseable {
     if (ids.isEmpty()) {
       return; // No client is bound.
     }
+    // One unreadable key must not stop all loads. The origin tells stores apart too.
+    if (wasProbeUnreadable && hasSameOrigin(connection)) {
+      return;
+    }
     String fingerprint;
     try {
       fingerprint = readFingerprint(connection);
     } catch (StoreException failure) {
-      // One unreadable key must not stop all loads. The origin tells stores apart too.
-      if (new RestoreGuard(connection, StoreRetrier.NONE)
-          .readOrigin()
-          .filter(origin -> origin.equals(originOfIds))
-          .isPresent()) {
+      wasProbeUnreadable = true;
+      if (hasSameOrigin(connection)) {
         return;
       }
       throw failure;
@@ -198,6 +200,13 @@ public final class StoreIdentity implements AutoCloseable {
     synchronized (refreshLock) {
       refreshUntilStored();
     }
+  }
+
+  private boolean hasSameOrigin(ObjectStore connection) {
+    return new RestoreGuard(connection, StoreRetrier.NONE)
+        .readOrigin()
+        .filter(origin -> origin.equals(originOfIds))
+        .isPresent();
   }
 
   private void refreshUntilStored() {
@@ -435,6 +444,7 @@ public final class StoreIdentity implements AutoCloseable {
             .toList();
     lastFingerprint = fingerprint;
     originOfIds = lastOrigin;
+    wasProbeUnreadable = false;
     isRestoreRunning = false;
   }
 

@@ -3,6 +3,7 @@ package io.roost.storage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreLocation;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -17,17 +18,30 @@ import java.util.concurrent.CountDownLatch;
  * snapshot, which keeps times.
  */
 public final class StorePin {
+  /**
+   * A probe without a response also ends its connection, so only the origin is read for this long.
+   */
+  private static final Duration PROBE_PAUSE = Duration.ofMinutes(1);
+
+  private volatile long nextProbeNanos = System.nanoTime();
   private final Map<String, String> pinnedVersionsByKey = new ConcurrentHashMap<>();
   private final CountDownLatch otherStoreLatch = new CountDownLatch(1);
 
   /** Throws if {@code connection} reaches another store. Returns false while a key is unpinned. */
   public boolean checkConnection(ObjectStore connection) {
     boolean hasOrigin = checkKey(connection, RestoreGuard.ORIGIN_KEY);
+    if (hasOrigin && System.nanoTime() - nextProbeNanos < 0) {
+      return true;
+    }
     try {
       return checkKey(connection, ConditionCheckingStore.PROBE_KEY) && hasOrigin;
-    } catch (StoreException failure) {
+    } catch (RuntimeException failure) {
       // An unreadable probe key must not stop all loads.
-      if (hasOrigin && otherStoreLatch.getCount() > 0) {
+      if (!hasOrigin || otherStoreLatch.getCount() == 0) {
+        throw failure;
+      }
+      nextProbeNanos = System.nanoTime() + PROBE_PAUSE.toNanos();
+      if (failure instanceof StoreException) {
         return true;
       }
       throw failure;
