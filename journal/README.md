@@ -3,6 +3,231 @@
 Each decision has its problem, the options with their numbers, and the wrong guesses. Each bug has its cause, its fix and its test.
 Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
 
+## Bugs of 0.7.0
+
+Independent model testers found nearly all of these, some in the first form of another fix. [The known issues](../docs/known-issues.md) have what remains, and the older bugs that nobody has taken yet.
+
+| | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
+| --- | ---: | ---: | ---: | ---: |
+| Known in 0.6.0, each with a script | 86 | 19 | 1 | 5 |
+| Found while fixing | 34 | 3 | 1 | 3 |
+| Limits that the manual or this journal admitted | 4 | 4 | 0 | 8 |
+
+On 2537a315, 102 of the 111 scripts of the first row passed. Five show the bugs that were not attempted, and `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
+Two follow replay steps that have been corrected (`replay-omits-segment-expiry` and `replay-skips-addition-repeated-after-rollback`), and one calls a removed internal method (`heap-budgets-exceed-heap`); adapted copies of these three passed.
+`replica-forwards-to-original` stopped at [another bug](bugs/minio-reads-missing-keys-from-replica.md), and passed four times with that query repeated. The controls ran with each fix, and not again on that commit.
+Of 97 scripts of earlier bugs, 94 passed: `resp-foreign-store` is still open, one lacks the start version that a removal with a load id now needs, and one needs a release that was not built.
+
+Some remainders have no expected-failure test, among them the heap under mixed load, a slow store, MinIO's reads from a replica and SeaweedFS's listings. There is no seeded stress test of real processes yet.
+The fault test's Python driver and the storage simulation bypass the new need for a start version, to keep their workloads. [The cost of the fixes](decisions/cost-of-the-0.7.0-fixes.md) has their timings.
+
+### Known in 0.6.0, each with a script
+
+Not attempted:
+
+- [A disk backlog keeps a dead reader in the member list (open)](bugs/dead-reader-awaits-disk-backlog.md)
+- [A restarted reader reports an intact disk cache as corrupt (open)](bugs/index-replay-reports-corruption.md)
+- [On MinIO, one damaged key under `members/` leaves the fleet without a planner (open)](bugs/minio-bit-rot-blocks-planner.md)
+- [A planner that no reader can reach keeps its lease (open)](bugs/unreachable-planner-keeps-lease.md)
+- [503s for the lease alone throttle a reader's data reads (open)](bugs/unreadable-lease-stops-data-reads.md)
+
+Attempted and failed:
+
+- [go-redis 5 was listed as safe, but takes a partial line for a reply (open in the library)](bugs/go-redis-partial-line.md)
+
+Fixed as reported, with a remainder open:
+
+- [One token settled another token's load](bugs/add-right-cancels-others.md)
+- [A location could not be in another region](bugs/backup-cannot-cross-regions.md)
+- [A location accepted another store with the same URL](bugs/backup-location-accepts-other-store.md)
+- [A mistyped URL became a local directory](bugs/backup-url-typo-writes-local-directory.md)
+- [Bound clients got another store's answers from a running reader (fixed, except for a copy)](bugs/bound-clients-read-another-store.md)
+- [A writer acknowledged a bound client's loads in another store](bugs/bound-load-commits-in-another-store.md)
+- [A resent dated freeze published the union of two results](bugs/dated-freeze-resend-unites.md)
+- [A failed run filled a location for good](bugs/full-backup-location-never-recovers.md)
+- [Readers served a stale version after the head and its guard were put back (fixed where a writer runs)](bugs/head-and-guard-restored.md)
+- [A reader with a full catalog ran out of heap](bugs/heap-budgets-exceed-heap.md)
+- [The history revealed an erased id](bugs/history-checksum-reveals-erased-id.md)
+- [An object with a damaged disk block on MinIO could not be repaired](bugs/minio-bit-rot-blocks-repair.md)
+- [One damaged disk block on MinIO stopped all backups](bugs/minio-bit-rot-fails-whole-backup.md)
+- [The parts of an unfinished Spark job, or of two jobs, replaced a segment](bugs/partial-export-loads.md)
+- [A partly written token file granted every right (fixed, except at some starts)](bugs/partial-token-file-grants-all-rights.md)
+- [The replay gave a frozen audience other ids](bugs/replayed-freeze-reads-later-operand.md)
+- [Deleted keys hid parts from a listing on SeaweedFS](bugs/seaweedfs-versioned-listing-drops-input-parts.md)
+- [`small AND large` read half of `large` once `small` exceeded 2 MiB](bugs/small-operand-reads-most-of-large.md)
+- [A burst of small additions stalled a writer for minutes](bugs/writer-burst-collapse.md)
+
+Fixed:
+
+- [An abandoned upload stopped the recomputation of a missing object](bugs/abandoned-upload-blocks-recomputation.md)
+- [A backup copied corrupt update ids, and omitted missing ones](bugs/backup-accepts-damaged-update-ids.md)
+- [A backup copied a pointer from before a policy change](bugs/backup-copies-old-pointer.md)
+- [A confirmed restore made backups drop the copy of a damaged segment](bugs/backup-drops-previous-copy-after-confirmed-restore.md)
+- [A backup ran out of heap on large updates](bugs/backup-exhausts-heap-on-update-history.md)
+- [Every later backup shared one corrupt blob](bugs/backup-reuses-corrupt-blob.md)
+- [An incremental backup skipped a segment that had lost versions](bugs/backup-shortcut-hides-lost-versions.md)
+- [Writers stopped forwarding after a certificate's renewal](bugs/certificate-rotation-ends-forwarding.md)
+- [Missed change sets exhausted the heap after an outage](bugs/change-set-backlog-exhausts-heap.md)
+- [A load id that got `conflict` committed with a base](bugs/conflicted-load-commits-with-base.md)
+- [One corrupt head disabled a whole location](bugs/corrupt-backup-head-disables-location.md)
+- [The repeat of a creation got 428](bugs/creation-repeat-gets-428.md)
+- [The repeat of a dated replacement failed after the update retention](bugs/dated-export-repeat-needs-expired-updates.md)
+- [The repeat of a published dated freeze was refused](bugs/dated-freeze-repeat-fails-row-count.md)
+- [A dated replacement emptied a segment without allow_empty](bugs/dated-replacement-empties-segment.md)
+- [pandas' Parquet file without rows was refused](bugs/empty-pandas-parquet-refused.md)
+- [An empty `--token` turned authentication off](bugs/empty-token-option-disables-authentication.md)
+- [Erasing one recipient ended a running send](bugs/erasure-ends-running-send.md)
+- [With event time on a list that had ids, a backfill added and never removed](bugs/event-time-on-existing-list.md)
+- [Turning an expiry on deleted a segment at once](bugs/expire-after-not-restarted.md)
+- [`roost export` waited five minutes for a reader that stopped during the response](bugs/export-waits-5-minutes.md)
+- [A first row of over 64 KiB was refused](bugs/first-row-limited-to-64-kib.md)
+- [A forwarded dated update committed after its cancellation](bugs/forwarded-event-survives-cancellation.md)
+- [A reader that started on a full file system never shrank its disk cache](bugs/full-disk-at-start-never-shrinks.md)
+- [A second repair revived the versions that a restore had lost](bugs/gap-record-lost.md)
+- [With httpx 0.27.0 the Python client sent another load id](bugs/httpx-0-27-0-changes-load-id.md)
+- [The history of an id omitted events that shared a request](bugs/id-history-omits-batched-events.md)
+- [An incremental backup lacked new start records](bugs/incremental-backup-omits-start-records.md)
+- [Java's `listMemberships` failed while any segment was new](bugs/java-memberships-new-segment.md)
+- [One event with a wrong time stopped the Kafka recipe at every restart](bugs/kafka-poison-event.md)
+- [A backlog of late events stalled every load of a writer](bugs/late-event-backlog-stalls-writer.md)
+- [Late events exhausted the writer's heap](bugs/late-event-exhausts-heap.md)
+- [`@latest` checks starved the queries for a missing version](bugs/latest-starves-missing-version.md)
+- [The id index was never erased in a locale with other digits](bugs/locale-digits-keep-id-index.md)
+- [Listings omitted a damaged segment, with status 200](bugs/memberships-omit-damaged-segment.md)
+- [MinIO ended a paged listing early, and a load dropped parts](bugs/minio-paged-listing-drops-input-parts.md)
+- [A note attributed a load to another caller's token](bugs/note-forges-token-name.md)
+- [One wrong clock let a removal pass an addition below a repair](bugs/one-clock-after-repair.md)
+- [Parts with different columns loaded as one export](bugs/parts-with-other-field-counts-load.md)
+- [Restricting the readers' former token split the fleet](bugs/peer-connections-keep-restricted-token.md)
+- [A forwarding reader reported a collected version as `overloaded`](bugs/peer-error-becomes-overloaded.md)
+- [A percent sign in a key failed listings on SeaweedFS and Ceph](bugs/percent-sign-fails-listing-on-seaweedfs.md)
+- [A planner that restored many rates lost its lease, and so did each successor](bugs/planner-restore-loses-lease.md)
+- [An ASCII locale changed non-ASCII load ids](bugs/posix-locale-changes-load-id.md)
+- [`publish-all` sent `opted-out.parquet/` to a new segment](bugs/publish-all-keeps-directory-extension.md)
+- [Closing a Python client during a load raised `RuntimeError`, and the load committed](bugs/python-close-hides-unknown-outcome.md)
+- [After nine publishes a Python client missed the loss of its own unsubscribe](bugs/python-eight-versions.md)
+- [Python wrote an enum's segment name to another segment](bugs/python-enum-name-publishes-elsewhere.md)
+- [`publish_events` reported an unknown outcome as an ordinary failure](bugs/python-events-hide-unknown-outcome.md)
+- [A blocking Python load was cancelled only for `KeyboardInterrupt`](bugs/python-exit-does-not-cancel.md)
+- [A Python client read an older version than `get_id_history` had shown it](bugs/python-id-history-not-last-seen.md)
+- [One interrupted Python check blocked the client's other threads](bugs/python-interrupt-blocks-all-threads.md)
+- [`record_versions` could make a segment unreadable for a Python client](bugs/python-record-versions-limit.md)
+- [Python's rollback and deletion failed with a guard's option](bugs/python-rollback-refuses-guard-options.md)
+- [Python's last-seen versions made a valid expression too long](bugs/python-wide-count-too-long.md)
+- [The readers' token could lift guards and erase the id history](bugs/reader-token-changes-policy.md)
+- [Three opt-out recipes failed on a list with event time](bugs/recipes-refused-on-event-time-list.md)
+- [A dated replacement committed after its final refusal](bugs/refused-dated-load-commits.md)
+- [A reader reloaded a token file that it refuses at its start](bugs/reload-accepts-file-without-peer-token.md)
+- [The repeat of a removal erased a later unsubscribe](bugs/repeat-starts-later.md)
+- [`replay_from` followed the store's clock alone](bugs/replay-from-follows-store-clock.md)
+- [The replay brought back the ids of an expired segment](bugs/replay-omits-segment-expiry.md)
+- [The replay dropped an addition that was repeated after a rollback](bugs/replay-skips-addition-repeated-after-rollback.md)
+- [A writer on a replica removed ids from the original](bugs/replica-forwards-to-original.md)
+- [A restore that was killed at its end lost its replay table](bugs/restore-cannot-resume-after-last-step.md)
+- [A restore brought back erased update ids](bugs/restore-revives-erased-update-ids.md)
+- [A resumed restore left a segment out of the catalog](bugs/resumed-restore-keeps-old-catalog.md)
+- [After a restore, a resumed send froze another audience](bugs/resumed-send-refreezes-after-restore.md)
+- [Slow change blocks stalled every check of the new version](bugs/slow-change-blocks-stall-checks.md)
+- [An export that was dated as the manual said removed a late unsubscribe](bugs/snapshot-start-drops-late-unsubscribe.md)
+- [A repeated `write_segment` published the parts of a failed job](bugs/spark-retry-publishes-partial-export.md)
+- [A slow pointer read made a writer drop an addition that it acknowledged](bugs/stale-pointer-drops-dated-addition.md)
+- [One wrong store time expired an old segment](bugs/store-clock-expires-old-segment.md)
+- [A late removal counted as an addition, and blocked later exports](bugs/superseded-removal-counts-as-addition.md)
+- [`--column 1` loaded a value of column 2](bugs/text-tab-after-first-line.md)
+- [After store throttling, the checks of one 2 MiB block never ended](bugs/throttled-block-hangs-checks.md)
+- [A comment in a token file was a token with every right](bugs/token-file-comment-is-token.md)
+- [Combined load ids expired before their keys existed](bugs/uncollected-load-ids-expire.md)
+- [The ids of an update that never committed were never erased](bugs/unpublished-update-ids-persist.md)
+- [After a repair that lost nothing, redelivered events undid removals](bugs/untimed-version-drops-events.md)
+- [Streams of additions to many segments exhausted a writer's memory](bugs/update-streams-exhaust-writer.md)
+- [`verify` and `repair` ignored the keys of combined loads](bugs/verify-passes-damaged-combined-load-key.md)
+- [`verify` and `repair` ignored update ids](bugs/verify-passes-damaged-update-ids.md)
+- [`warm` requests blocked every miss, also after their clients had left](bugs/warm-backlog-blocks-misses.md)
+- [An idle fleet refused a wide batch, because its own parts overloaded a peer](bugs/wide-batch-refuses-itself.md)
+- [Waiting checks with long expressions exhausted the heap](bugs/wide-checks-exhaust-heap.md)
+
+### Found while fixing
+
+Not attempted:
+
+- [Production reads the keys that a writer creates on its MinIO replica (open)](bugs/minio-reads-missing-keys-from-replica.md)
+- [A reader with a full catalog and many connections can still exhaust its heap (open)](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
+- [A store that takes seconds for each response fails a writer's loads (open)](bugs/slow-store-fails-connection-checks.md)
+
+Attempted and failed:
+
+- [A named token can settle a load of the command line (open)](bugs/add-right-settles-command-load.md)
+
+Fixed as reported, with a remainder open:
+
+- [A writer whose connections reach two stores commits pointers to missing objects](bugs/bound-load-mixed-connections.md)
+- [`roost gc` reached due segments only at random](bugs/gc-job-skips-due-lifetimes.md)
+- [A minute of failed reads deleted every earlier backup](bugs/read-fault-discards-intact-backups.md)
+
+Fixed:
+
+- [Backups kept a declared loss after its repair](bugs/backup-keeps-declared-loss.md)
+- [A location accepted a snapshot of its store's disks](bugs/backup-location-accepts-disk-clone.md)
+- [On a slow link, a backup timed out on large updates](bugs/backup-times-out-on-update-ids.md)
+- [Counts of many ranges exhausted the heap while they waited for their versions](bugs/count-ranges-exhaust-heap.md)
+- [A dated freeze with a start version still published the union of two results](bugs/dated-freeze-with-start-version-unites.md)
+- [A dated freeze stayed refused after the advised policy change](bugs/derived-freeze-id-keeps-refusal.md)
+- [`--expire-after` needed a permission that the manual does not list](bugs/expire-after-needs-undocumented-delete.md)
+- [Finished pages exhausted the heap in an event loop's queue](bugs/finished-pages-exhaust-heap.md)
+- [The Kafka recipe ignored its caller's `group.id`](bugs/kafka-group-id-ignored.md)
+- [A large malformed message stopped the Kafka recipe at every start](bugs/kafka-large-event-stops-consumer.md)
+- [A restarted Kafka consumer skipped the events that the topic had deleted](bugs/kafka-restart-skips-expired-events.md)
+- [One late event on a throttled segment stalled those of every other segment](bugs/late-search-stalls-other-segments.md)
+- [A restored store that lost its version floor reused numbers](bugs/lost-version-floor-reuses-numbers.md)
+- [A reader reset a client that read its pages as fast as its link allowed](bugs/page-replies-reset-connection.md)
+- [One part of unknown format stopped all of `publish-all`](bugs/publish-all-stops-on-one-part.md)
+- [An `AsyncClient` failed on its second event loop, and leaked if it was not closed](bugs/python-async-second-event-loop.md)
+- [A Python call during the interpreter's shutdown hung for ever](bugs/python-call-at-shutdown-hangs.md)
+- [Concurrent Python checks each repeated the same proofs](bugs/python-concurrent-proofs-stall-checks.md)
+- [A Python client missed the loss of a version that an id's history had shown](bugs/python-id-history-misses-restore.md)
+- [node-redis 6 and redigo accepted another store despite their user name](bugs/redis-user-name-not-sent.md)
+- [A republished version hid all earlier ones from the recomputation](bugs/repair-copy-blocks-recomputation.md)
+- [A replay got `conflict` for a load that spanned the backup](bugs/replay-conflicts-with-copied-start.md)
+- [A replayed version without a time superseded the replayed events](bugs/replayed-version-supersedes-events.md)
+- [Redis pipelines of uncached checks exhausted a reader's heap](bugs/resp-pipelines-exhaust-heap.md)
+- [A token that was getting its name escaped its own cancellations](bugs/restricted-token-escapes-cancellation.md)
+- [On SeaweedFS, a credential for one prefix could load no input](bugs/seaweedfs-prefix-credential-refused.md)
+- [`filter_by_segment` could pin the version before its job's own freeze](bugs/spark-filter-pins-previous-version.md)
+- [The Spark recipe failed for a directory with a time in its name](bugs/spark-recipe-fails-on-colon.md)
+- [A slow `write_segment` replaced versions that were published during its job](bugs/spark-slow-run-undoes-newer-run.md)
+- [A whole token file without a last line feed stopped readers, and kept a removed token](bugs/token-file-without-line-feed.md)
+- [One key without a response stopped a whole writer](bugs/unanswered-probe-key-stops-writers.md)
+- [One unreadable key stopped the loads of running writers](bugs/unreadable-probe-key-stops-writers.md)
+- [Writers of 0.6.0 ignored the new abort records](bugs/upgrade-splits-load-ids.md)
+- [A wildcard skipped the check of Spark's jobs](bugs/wildcard-skips-job-check.md)
+
+### Limits that the manual or this journal admitted
+
+Not attempted:
+
+- [A version without a tag is answered with other ids after an unconfirmed restore (open)](bugs/bare-version-after-restore.md)
+- [A damaged object without a checksum loads wrong ids (open)](bugs/input-without-checksum.md)
+- [A short `Content-Length` can cut the last id (open)](bugs/late-surplus-bytes.md)
+- [Ids in directory names can be ignored (open)](bugs/partition-holds-ids.md)
+- [A disk snapshot has the store id of its original (open)](bugs/snapshot-has-same-store-id.md)
+- [A restore by another tool that nobody confirms reuses version numbers (open)](bugs/unconfirmed-restore.md)
+- [A wrong event time overrules later events](bugs/wrong-event-time.md)
+- [A wrong `--quoting` option can select other ids (open)](bugs/wrong-quoting-option.md)
+
+Fixed as reported, with a remainder open:
+
+- [With one address, a Python scan waited 300 s for a paused reader](bugs/python-scan-waits-300-s.md)
+- [A redelivered addition applies again after a repair (partly fixed)](bugs/redelivery-after-repair.md)
+- [Damaged text can load without some ids (partly fixed)](bugs/silent-text-loss.md)
+- [A summary row can load as an id (partly fixed)](bugs/total-loads-as-id.md)
+
+Fixed:
+
+- [A token with only `add` learned memberships](bugs/add-right-reads-membership.md)
+- [A client's bare token could send peer messages](bugs/bare-read-token-is-peer.md)
+- [The replay preceded the servers that it needs](bugs/replay-precedes-its-servers.md)
+- [A removed token's upload committed, and its export continued](bugs/revoked-token-continues.md)
+
 ## Decisions
 
 - [Making failures final: abort records, policy revisions and format 3](decisions/abort-records.md)
@@ -18,10 +243,10 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Recovering from catalog damage](decisions/catalog-damage.md)
 - [250 versions a second in a catalog of 1 million segments](decisions/catalog-tail.md)
 - [Ceph could not publish](decisions/ceph-conditions.md)
-- [The order of CI](decisions/ci-schedule.md)
 - [Change sets](decisions/change-sets.md)
 - [Check latency](decisions/check-latency.md)
 - [Faults of the check path](decisions/check-path-faults.md)
+- [The order of CI](decisions/ci-schedule.md)
 - [Start-up time of a CLI query](decisions/cli-startup.md)
 - [Hedging and failure detection](decisions/client-failover.md)
 - [The Java client under overload](decisions/client-under-overload.md)
@@ -30,10 +255,12 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [The collapse after a fault](decisions/collapse-after-a-fault.md)
 - [The collector starved the readers](decisions/collector-request-rate.md)
 - [Any mix of additions and removals in one version](decisions/combined-removals.md)
+- [What the fixes of 0.7.0 cost](decisions/cost-of-the-0.7.0-fixes.md)
 - [Count kernels](decisions/count-kernels.md)
 - [Credentials, read-only containers and proxies](decisions/deployment.md)
 - [Self-contained blocks on disk](decisions/disk-blocks.md)
 - [The disk tier](decisions/disk-tier.md)
+- [One table of a segment's keys, and backups that verify what they reuse](decisions/durable-key-kinds.md)
 - [Event time](decisions/event-time.md)
 - [A failed read is no rollback](decisions/failed-read-is-no-rollback.md)
 - [Checking the promises on real processes](decisions/fault-harness.md)
@@ -42,6 +269,8 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [From 8 readers to 200](decisions/fleet-scale.md)
 - [A simulation of the real control plane, and its first four fixes](decisions/fleet-simulation.md)
 - [The restart of 200 readers, the fewest readers and their bill](decisions/fleet-sizing.md)
+- [Why a full disk kept writing](decisions/full-disk.md)
+- [One parent for a reader's heap](decisions/heap-budget.md)
 - [A writer hedges its small writes](decisions/hedged-writes.md)
 - [The history of an id, and the lifetimes of updates and segments](decisions/history-by-id.md)
 - [An unsubscribe in under 1.5 s](decisions/hot-list-pipeline.md)
@@ -50,7 +279,10 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [What an input reader may assume](decisions/input-validation.md)
 - [A heuristic may refuse an input, but never chooses its reading](decisions/inputs-never-choose-a-reading.md)
 - [Each known issue's test](decisions/known-issue-tests.md)
+- [Python proves its last-seen versions in separate requests](decisions/last-seen-proofs.md)
 - [`name@latest`](decisions/latest-version.md)
+- [Three limits that stay](decisions/limits-of-clocks-and-deletes.md)
+- [When a listing is complete](decisions/listing-completeness.md)
 - [The start of a load, and of its repeats](decisions/load-start.md)
 - [Load throughput and memory](decisions/load-throughput.md)
 - [Membership and failover](decisions/membership.md)
@@ -75,7 +307,10 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [A reader's memory cap and overload](decisions/reader-memory.md)
 - [Health checks in a store outage](decisions/readiness-in-outage.md)
 - [The benchmarks of 0.6.0 beside 0.5.0 and the first version](decisions/release-benchmarks.md)
+- [Comparing repeats without a permanent checksum](decisions/repeats-without-checksums.md)
 - [Replacing a hot segment](decisions/replacing-a-hot-segment.md)
+- [Testing the replay as written](decisions/replay-steps.md)
+- [Ending requests at their deadlines](decisions/request-deadlines.md)
 - [RESP errors and partial replies that look like answers](decisions/resp-errors-and-partial-replies.md)
 - [GETBIT per server core](decisions/resp-throughput.md)
 - [Restarts and handovers](decisions/restart-and-handover.md)
@@ -85,7 +320,6 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Executing a billion-id scan in a small reader](decisions/scan-execution.md)
 - [Runs with one owner per partition](decisions/single-owner-runs.md)
 - [Filling disks with 200,000 small objects](decisions/small-objects.md)
-- [Why a full disk kept writing](decisions/full-disk.md)
 - [The Java client splits a batch by replica](decisions/split-batches.md)
 - [One reader's store reads hang](decisions/stalled-store-reads.md)
 - [Simulating the storage protocols](decisions/storage-simulation.md)
@@ -96,13 +330,14 @@ Entries describe the code of their time; [the manual](../README.md#documentation
 - [Test store: durability and write throughput](decisions/test-store.md)
 - [Tokens with names and rights](decisions/token-rights.md)
 - [roost top, and the misses at other cache sizes](decisions/top.md)
+- [Which ids an undated version protects](decisions/undated-ids.md)
 - [Building a set from shuffled ids](decisions/unsorted-input.md)
 - [Streaming unsubscribes](decisions/unsubscribes.md)
 - [Rules that keep an acknowledged addition](decisions/update-rules.md)
 - [A saved version is its number and a tag](decisions/version-tags.md)
 - [Writes state their own preconditions](decisions/write-preconditions.md)
 
-## Bugs
+## Earlier bugs
 
 - [A timed-out policy change overwrote a later one](bugs/abandoned-policy-change.md)
 - [An abandoned replacement overwrote a newer version](bugs/abandoned-replacement.md)
