@@ -13,3 +13,20 @@ The fixes were timed together, against 0.6.0 (932d20be), alternating, three runs
 | Addition on every reader | 2.45, 2.42, 2.46 | **2.52, 2.54, 2.51** | 2.5 |
 
 The likely cause is the two round trips of [the confirmation of the store](../bugs/bound-load-commits-in-another-store.md). A response need not wait for a pointer read that returned a known ETag; that was not tried.
+
+## Checks through a restart of all readers
+
+`bin/roost bench --scale peak-local --warm-up 70 --duration 150 --echo-duration 3 --writers 2 --scenario restart@160`, on e9edd277. One small change to the writer's check of connections followed.
+With this duration the ports reopen just as the burst begins, so the figures do not compare with longer runs. No answer was wrong or stale, no warm check failed, and RSS peaked at 488 of 512 MiB.
+
+| | 0.6.0 | e9edd277 |
+| --- | --- | --- |
+| p99 of the worst 10 s before the restart, ms | 4.7, 3.9, 4.2 | **6.9**, 4.4, 4.1 |
+| Checks failed in the first start, thousands | 235, 180, 172 | 224, 163, 258 |
+| Seconds of failures after the last port opened | 15, 17, 15 | 14, 15, **19** |
+| Checks failed in the restart, millions | 1.89, 1.76, 1.63 | 1.57, 1.77, **2.07** |
+| p99 in the last 10 s, ms | 2.8, 2.9, 3.2 | 2.8, 2.3, 2.6 |
+
+Each median of the first four rows lies within the range of 0.6.0. The run with 6.9 ms waited about four times as long for its host's CPUs as the next, and had 4% misses for 10 s; whether the two are related is unknown.
+
+Not timed this way: unpipelined RESP, which has two more system calls for each write, cold iteration, and a backup of 40,000 segments. An unchanged backup of 4,000 took 15-17 s instead of 3 s on busy cores.
