@@ -171,6 +171,8 @@ public final class StoreChecker {
   /** SeaweedFS 4.18 stops at a page's worth of delete markers, and no request gets past them. */
   private void checkListingPastDeletedKeys() {
     String directory = prefix + "deleted/";
+    // First, because MinIO removes an empty directory, which can fail a concurrent PUT in it.
+    putObject(directory + "last", "");
     int keysPerTask = 16;
     ParallelRequests.callAll(
         ListPage.MAX_KEY_COUNT / keysPerTask + 3,
@@ -182,7 +184,6 @@ public final class StoreChecker {
           }
           return true;
         });
-    putObject(directory + "last", "");
     checkCondition(
         listObjects(directory).size() == 1,
         "the listing of "
