@@ -16,6 +16,11 @@ public record LoadReport(
     @Nullable CacheSample cache) {
   public static final LoadReport EMPTY = new LoadReport(List.of(), Map.of());
 
+  /** Stands for a load that a later report carries. Unlike {@link #EMPTY}, it is no measurement. */
+  public static final LoadReport OMITTED =
+      new LoadReport(
+          List.of(), Map.of(), new CacheSample(KeySample.EMPTY, KeySample.EMPTY, Float.NaN));
+
   public LoadReport(List<SegmentLoad> segments, Map<List<String>, Integer> forwardedCounts) {
     this(segments, forwardedCounts, CacheSample.EMPTY);
   }

@@ -24,7 +24,7 @@ public final class FleetDriver {
   private final FleetTransport transport;
   private final FleetStore store;
   private final LocalAssignment emptyAssignment;
-  private final PeerMessageHandler messageHandler = new PeerMessageHandler();
+  private final PeerMessageHandler messageHandler;
   private final Set<Registration> verifiedSenders = ConcurrentHashMap.newKeySet();
 
   /** Null until {@link #start}, because the data plane is created with this driver. */
@@ -37,6 +37,7 @@ public final class FleetDriver {
     this.transport = transport;
     this.store = store;
     self = settings.self();
+    messageHandler = new PeerMessageHandler(settings);
     // This epoch is older than any planner's.
     int epoch = PlannerStateMachine.getClockEpoch(scheduler) - (1 << 30);
     emptyAssignment = new LocalAssignment(Assignment.of(epoch, Assignment.EMPTY.serving()), self);

@@ -78,6 +78,8 @@ final class MemberStateMachine extends StateMachine {
   /** Whether the assignment comes from a planner. */
   private boolean hasPlan;
 
+  private @Nullable CompletableFuture<LoadReport> unsentLoad;
+  private boolean hasReportFailed;
   private long stateTick;
   private int planCountInState;
   private long lastPlanTick;
@@ -171,10 +173,35 @@ final class MemberStateMachine extends StateMachine {
             holder ->
                 holder == null || stopped.isDone()
                     ? CompletableFuture.allOf()
-                    : measureProgress()
-                        .thenCompose(_ -> environment.dataPlane().drainLoad())
+                    : sampleLoad()
                         .thenComposeAsync(
                             load -> sendReport(holder, createReport(load)), scheduler),
+            scheduler);
+  }
+
+  /**
+   * Plans arrive only as replies, and matter most in an overload. So a report omits the load, which
+   * is nearly all of its size, after a failed report and while the cache thread is behind.
+   */
+  private CompletableFuture<LoadReport> sampleLoad() {
+    if (hasReportFailed) {
+      return CompletableFuture.completedFuture(LoadReport.OMITTED);
+    }
+    if (unsentLoad == null) {
+      unsentLoad = measureProgress().thenCompose(_ -> environment.dataPlane().drainLoad());
+    }
+    CompletableFuture<LoadReport> sample = unsentLoad;
+    var timeout = new CompletableFuture<Void>();
+    scheduler.schedule(REPORT_TICKS * TICK.toNanos(), () -> timeout.complete(null));
+    return CompletableFuture.anyOf(sample, timeout)
+        .handleAsync(
+            (_, _) -> {
+              if (!sample.isDone()) {
+                return LoadReport.OMITTED;
+              }
+              unsentLoad = null;
+              return sample.join();
+            },
             scheduler);
   }
 
@@ -247,6 +274,7 @@ final class MemberStateMachine extends StateMachine {
             : environment.transport().sendReport(holder, report, getAssignment()))
         .whenCompleteAsync(
             (_, failure) -> {
+              hasReportFailed = failure != null;
               if (failure != null) {
                 handleRefusal(holder, RoostException.from(failure).getCode());
               }

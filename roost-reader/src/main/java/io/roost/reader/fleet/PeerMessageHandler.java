@@ -20,18 +20,33 @@ final class PeerMessageHandler {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("roost-peer-messages").daemon().factory());
 
-  /** Bounds the encoded size of the messages being handled. Decoding multiplies it by 4. */
-  private static final int MAX_PENDING_BYTES = 1 << 20;
+  private static final int MIN_LIMIT_BYTES = 1 << 20;
+
+  /** With a heap of 500 MiB, the limit holds a report of 3,000 segments from each of 60 readers. */
+  private static final int RATE_HEAP_DIVISOR = 8;
 
   private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
-  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+  // These bound the encoded size of the messages being handled. Decoding multiplies it by 4.
+  private final Semaphore shortMessageBytes = new Semaphore(MIN_LIMIT_BYTES);
+  private final Semaphore longMessageBytes;
 
+  PeerMessageHandler(FleetSettings settings) {
+    longMessageBytes =
+        new Semaphore(
+            Math.clamp(
+                settings.rateHeapBytes() / RATE_HEAP_DIVISOR, MIN_LIMIT_BYTES, Integer.MAX_VALUE));
+  }
+
+  /** Probes and reports without a load have their own budget, because the membership needs them. */
   CompletableFuture<byte[]> handleMessage(FleetDriver driver, byte[] payload) {
+    Semaphore pendingBytes =
+        payload.length <= MESSAGE_OVERHEAD_BYTES ? shortMessageBytes : longMessageBytes;
     int reservedBytes = payload.length + MESSAGE_OVERHEAD_BYTES;
     if (!pendingBytes.tryAcquire(reservedBytes)) {
       return CompletableFuture.failedFuture(
-          Overload.createRefusal("pending peer messages exceed " + MAX_PENDING_BYTES + " bytes"));
+          Overload.createRefusal(
+              "pending peer messages leave no space for " + payload.length + " bytes"));
     }
     // A cancelled copy still releases the reservation.
     return CompletableFuture.completedFuture(payload)

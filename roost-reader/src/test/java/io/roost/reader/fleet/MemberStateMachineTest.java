@@ -101,6 +101,7 @@ final class MemberStateMachineTest {
   private Assignment assignment = Assignment.of(1, new Placement(TOPOLOGY, Map.of()));
   private LocalAssignment localAssignment;
   private LoadReport load = LoadReport.EMPTY;
+  private CompletableFuture<Void> cacheThreadBacklog = completedFuture(null);
   private double readLimit = Double.POSITIVE_INFINITY;
   private float meanReadLimit = Float.POSITIVE_INFINITY;
   private LoadProgress progress = new LoadProgress(0, 0, 0);
@@ -237,6 +238,33 @@ final class MemberStateMachineTest {
     progress = new LoadProgress(0, 1, 1000);
     runTicks(1000);
     assertThat(lastReport.loadingSegments()).isEmpty();
+  }
+
+  @Test
+  void acceptsPlansWhileTheCacheThreadIsBehindAndReportsTheLoadLater() {
+    runTicks(1000);
+    cacheThreadBacklog = new CompletableFuture<>();
+    runTicks(1000);
+    assignment = Assignment.createDefault(List.of(SELF), 1 << 30);
+    runTicks(1000);
+    assertThat(localAssignment.getAssignment()).isEqualTo(assignment);
+    assertThat(lastReport.load()).isSameAs(LoadReport.OMITTED);
+
+    cacheThreadBacklog.complete(null);
+    cacheThreadBacklog = new CompletableFuture<>();
+    runTicks(REPORT_TICKS * TICK.toMillis());
+    assertThat(lastReport.load()).isSameAs(load);
+  }
+
+  @Test
+  void omitsTheLoadUntilAReportSucceeds() {
+    reportError = ErrorCode.OVERLOADED;
+    runTicks(1000);
+    assertThat(lastReport.load()).isSameAs(LoadReport.OMITTED);
+
+    reportError = null;
+    runTicks(1000);
+    assertThat(lastReport.load()).isSameAs(load);
   }
 
   @Test
@@ -487,7 +515,7 @@ final class MemberStateMachineTest {
 
     @Override
     public CompletableFuture<LoadReport> drainLoad() {
-      return completedFuture(load);
+      return cacheThreadBacklog.thenApply(_ -> load);
     }
 
     @Override

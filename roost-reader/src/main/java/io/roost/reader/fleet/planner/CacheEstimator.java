@@ -39,6 +39,9 @@ final class CacheEstimator {
       keyWeights = pageKeys.endPeriod();
       periodEndSecond += Math.clamp(elapsedSeconds / 2, 1, MAX_PERIOD_SECONDS);
     }
+    if (newMarginalRates.getCount() == 0) {
+      return;
+    }
     double newRate = newMarginalRates.getAverage();
     marginalHitRate += (newRate - marginalHitRate) / (marginalHitRate == 0 ? 1 : SMOOTHING_SECONDS);
     newMarginalRates = new DoubleSummaryStatistics();
