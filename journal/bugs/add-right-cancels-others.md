@@ -12,7 +12,6 @@ Repeats are now [compared by their ids](../decisions/repeats-without-checksums.m
 I rejected a prefix on every load id, which would hide loads of 0.6.0 and a token's loads from the command line. Treating equal content from two names as a repeat fails too:
 the partner adds an id early, its owner resubscribes, and the mailer's later unsubscribe does nothing.
 
-A repeat under another name is a new load. A named token can still make the load of a bare token or the command line fail by guessing its id, or count as a repeat if its ids are equal
-(`LoadIdTest.expectedFailureANamedTokenCancelsNoLoadOfABareToken`). My [first attempt](restricted-token-escapes-cancellation.md) protected bare tokens too, and caused a worse bug.
+A repeat under another name is a new load. Bare tokens and the command line needed [another fix](add-right-settles-command-load.md). My [first attempt](restricted-token-escapes-cancellation.md) protected bare tokens too, and caused a worse bug.
 
 Tests: `LoadIdTest.theSameLoadIdOfAnotherTokenIsAnotherLoad`, `aRepeatWithOtherIdsAndTheSameChecksumIsRefused` and `WriterRightsTest.loadIdsOfOneTokenSettleNoLoadOfAnother`.

@@ -34,7 +34,6 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | [An intact disk cache is reported as corrupt](../bugs/index-replay-reports-corruption.md) | `DiskFaultTest` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
-| [A named token cancels the load of a bare token](../bugs/add-right-settles-command-load.md) | `LoadIdTest` |
 | [An overstated event time overrules later events](../bugs/wrong-event-time.md) | `EventTimeTest` |
 | [A redelivered addition applies again after a repair](../bugs/redelivery-after-repair.md) | `VersionGapTest` |
 | [A head that was put back with its guard goes unnoticed without a writer](../bugs/head-and-guard-restored.md) | `CatalogDamageTest` |

@@ -9,6 +9,7 @@ import io.roost.protocol.Principal;
 import io.roost.protocol.RoostException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,24 @@ public final class AccessToken {
 
   /** As above, for the bearer credential of {@code request}. */
   public Grant createBearerGrant(HttpRequest request) {
+    return createGrant(parseBearer(request));
+  }
+
+  /**
+   * Returns 16 bits of the digest of the bearer credential of {@code request}, or the empty string.
+   * They tell a few tokens apart, but are too few to confirm a guess of one.
+   */
+  public static String computeShortHash(HttpRequest request) {
+    String presented = parseBearer(request);
+    return presented == null
+        ? ""
+        : HexFormat.of().toHexDigits(Tokens.computeDigest(presented).getShort(0));
+  }
+
+  private static @Nullable String parseBearer(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-    return createGrant(isBearer ? header.substring(BEARER.length()).strip() : null);
+    return isBearer ? header.substring(BEARER.length()).strip() : null;
   }
 
   /** Returns the caller of {@code request}, or throws {@code unauthenticated}. */

@@ -43,9 +43,11 @@ public final class LoadFlags {
   private final LoadOrigin origin = new LoadOrigin(System.nanoTime(), false);
 
   public LoadOptions createLoadOptions(String source) {
-    // LoadOptions accepts this note, because a writer sets it.
-    if (notes.containsKey(TokenNames.NOTE)) {
-      throw Arguments.createError("the note name " + TokenNames.NOTE + " is reserved");
+    // LoadOptions accepts these notes, because a writer sets them.
+    for (String note : TokenNames.NOTES) {
+      if (notes.containsKey(note)) {
+        throw Arguments.createError("the note name " + note + " is reserved");
+      }
     }
     return new LoadOptions(
         baseVersion, startVersion, loadId, source, notes, false, overridePolicy, false, origin);

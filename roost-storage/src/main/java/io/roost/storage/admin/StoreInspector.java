@@ -87,7 +87,7 @@ public final class StoreInspector {
       notes.remove(EventTimeState.NOTE);
       notes.remove(HistoryLinks.NOTE);
       notes.remove(SendTime.NOTE);
-      notes.remove(TokenNames.NOTE);
+      TokenNames.NOTES.forEach(notes::remove);
       notes.remove(SendTime.STORE_TIME_NOTE);
       Map<String, Object> fields = new LinkedHashMap<>();
       fields.put("version", record.version());

@@ -587,7 +587,7 @@ public final class Load {
   }
 
   private Map<String, String> collectNotes(boolean isEmpty) {
-    Map<String, String> notes = new HashMap<>(options.notes());
+    Map<String, String> notes = options.copyStoredNotes();
     if (isEmpty) {
       notes.put("allow_empty", "true");
     }

@@ -28,7 +28,7 @@ record LoadLookup(
     @Nullable String undoneId) {
 
   static LoadLookup createUnused(String loadId) {
-    return createUnused(new LoadName(loadId, ""));
+    return createUnused(new LoadName(loadId));
   }
 
   static LoadLookup createUnused(LoadName name) {

@@ -68,7 +68,7 @@ public record LoadOptions(
     }
     for (String name : notes.keySet()) {
       if (RESERVED_NOTES.contains(name)
-          || (name.startsWith(RESERVED_NOTE_PREFIX) && !name.equals(TokenNames.NOTE))) {
+          || (name.startsWith(RESERVED_NOTE_PREFIX) && !TokenNames.NOTES.contains(name))) {
         throw Arguments.createError("the note name " + name + " is reserved");
       }
     }
@@ -301,7 +301,21 @@ public record LoadOptions(
 
   /** Returns the load id with its token's name, or null if the id is to be generated. */
   public @Nullable LoadName getLoadName() {
-    return loadId == null ? null : new LoadName(loadId, notes.getOrDefault(TokenNames.NOTE, ""));
+    return loadId == null
+        ? null
+        : new LoadName(
+            loadId,
+            notes.getOrDefault(TokenNames.NOTE, ""),
+            notes.getOrDefault(TokenNames.HASH_NOTE, ""));
+  }
+
+  /** Returns a modifiable copy of the notes, without the hash of a bare token. */
+  Map<String, String> copyStoredNotes() {
+    Map<String, String> stored = new HashMap<>(notes);
+    if (!stored.containsKey(TokenNames.NOTE)) {
+      stored.remove(TokenNames.HASH_NOTE);
+    }
+    return stored;
   }
 
   /** Runs the origin's {@link LoadOrigin#callerCheck}. */

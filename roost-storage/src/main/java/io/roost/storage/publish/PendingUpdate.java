@@ -161,15 +161,16 @@ public final class PendingUpdate {
         lookup.loadId(), options.describeRequest(getChange().describeContent()), error);
   }
 
-  /** Returns the name of the load's token, or the empty string. */
-  String getTokenName() {
-    return options.notes().getOrDefault(TokenNames.NOTE, "");
+  /** Returns this load's entry in one of {@link TokenNames#NOTES}, or the empty string. */
+  String getTokenEntry(String note) {
+    Map<String, String> notes = options.notes();
+    return notes.containsKey(TokenNames.NOTE) ? notes.getOrDefault(note, "") : "";
   }
 
-  /** Omits the token's name, and a writer's {@code mode}, which each load's summary shows too. */
+  /** Omits the token's notes, and a writer's {@code mode}, which each load's summary shows too. */
   Map<String, String> getSharedNotes() {
     Map<String, String> notes = new HashMap<>(options.notes());
-    notes.remove(TokenNames.NOTE);
+    TokenNames.NOTES.forEach(notes::remove);
     notes.remove("mode");
     return notes;
   }

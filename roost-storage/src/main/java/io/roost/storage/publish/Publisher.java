@@ -236,10 +236,11 @@ public final class Publisher implements AutoCloseable {
    * Otherwise no attempt of it will ever commit, in any process.
    *
    * @throws RoostException {@code conflict} if it had won a version that a rollback has undone. It
-   *     will not be applied again.
+   *     will not be applied again. Also if only a token that may only add has won with {@code
+   *     loadId}, because the caller may mean that token's load or its own.
    */
   public Optional<VersionRecord> cancelLoad(String segment, String loadId) {
-    return cancelLoad(segment, new LoadName(loadId, ""));
+    return cancelLoad(segment, new LoadName(loadId));
   }
 
   /** As above, for the load of one token. */

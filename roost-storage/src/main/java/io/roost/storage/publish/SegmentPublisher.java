@@ -1,5 +1,7 @@
 package io.roost.storage.publish;
 
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.ConditionCheckingStore;
 import io.roost.storage.ObjectVerifier;
 import io.roost.storage.SegmentVersion;
@@ -15,6 +17,7 @@ import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StoredPointer;
+import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
@@ -304,11 +307,29 @@ final class SegmentPublisher {
     if (lookup.committed() == null) {
       if (abort.request().isEmpty()) {
         lookup.checkNotUndone(); // A cancellation must not report that an undone load never won.
+        checkNoOtherWinner(lookup);
       }
       return Optional.empty();
     }
     return Optional.of(
         new Load(this, readPointer(), LoadOptions.DEFAULT, lookup).repeatVersion(_ -> true));
+  }
+
+  /**
+   * A caller without a name cancels every token's load with the id. If it does not share the one
+   * that has won, then neither "cancelled" nor that version is true of both loads.
+   */
+  private void checkNoOtherWinner(LoadLookup cancelled) {
+    String loadId = cancelled.loadId();
+    if (!cancelled.name().tokenName().isEmpty() || cancelled.storedId().equals(loadId)) {
+      return;
+    }
+    VersionRecord winner = loadIndex.findLoad(readPointer().getPointer(), loadId).orElseThrow();
+    throw new RoostException(
+        ErrorCode.CONFLICT,
+        "token %s has published %s@%d with load id %s. No load of the command line or a bare token has published with that id, or ever will"
+            .formatted(
+                TokenNames.findName(winner, loadId).orElse(""), segment, winner.version(), loadId));
   }
 
   /** Returns the result of a read that is sent after this call began. Many calls share one. */

@@ -41,7 +41,7 @@ final class StartRecords {
     for (String id = name.loadId(); ; id = name.formatAlternative(id)) {
       StartRecord record =
           resolveRecord(StartRecord.getKey(publisher.segment, id), offered, isDryRun, beforeWrite);
-      if (name.acceptsToken(record.tokenName())) {
+      if (name.acceptsToken(record.tokenName(), "")) {
         return record;
       }
     }

@@ -61,7 +61,8 @@ public final class UpdateBatch {
 
   UpdateBatch(SegmentPublisher publisher, PendingUpdate first) {
     this.publisher = publisher;
-    annotationLength = (long) first.options.notes().toString().length() + TokenNames.NOTE.length();
+    annotationLength =
+        (long) first.options.notes().toString().length() + TokenNames.NOTES.toString().length();
     appendUpdate(first);
   }
 
@@ -118,8 +119,7 @@ public final class UpdateBatch {
 
   private int getAnnotationLength(PendingUpdate update) {
     String source = update.options.source();
-    return update.getTokenName().length()
-        + 2
+    return TokenNames.NOTES.stream().mapToInt(note -> update.getTokenEntry(note).length() + 2).sum()
         + (sources.contains(source) ? 0 : source.length() + 1);
   }
 
@@ -250,10 +250,11 @@ public final class UpdateBatch {
     List<LoadOptions> allOptions = accepted.stream().map(update -> update.options).toList();
     Map<String, String> notes = new HashMap<>(allOptions.getFirst().notes());
     allOptions.forEach(options -> notes.entrySet().retainAll(options.notes().entrySet()));
-    String tokenNames =
-        TokenNames.formatNote(accepted.stream().map(PendingUpdate::getTokenName).toList());
-    if (!tokenNames.isEmpty()) {
-      notes.put(TokenNames.NOTE, tokenNames);
+    for (String note : TokenNames.NOTES) {
+      String entries =
+          TokenNames.formatNote(
+              accepted.stream().map(update -> update.getTokenEntry(note)).toList());
+      notes.compute(note, (_, _) -> entries.isEmpty() ? null : entries);
     }
     var options =
         new LoadOptions(

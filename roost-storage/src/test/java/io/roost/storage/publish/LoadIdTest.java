@@ -1,7 +1,6 @@
 package io.roost.storage.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
@@ -9,13 +8,14 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.UpdateFixture;
 import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.Pointer;
-import io.roost.storage.metadata.TokenNames;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which requests are the same load: by token, by content and by start. */
@@ -133,15 +133,64 @@ class LoadIdTest extends UpdateFixture {
         .isEqualTo(2);
   }
 
-  /** A known issue: a bare token cannot be told from the partner's before it got its name. */
-  @Test
-  void expectedFailureANamedTokenCancelsNoLoadOfABareToken() {
-    publisher.cancelLoad("list", new LoadName("x", "partner"));
+  /** The empty hash is the command line's. */
+  @ParameterizedTest
+  @CsvSource({"'', before", "'', batch", "'', swap", "0b0b, before", "0b0b, batch", "0b0b, swap"})
+  void aTokenThatMayOnlyAddTakesNoLoadIdOfACallerWithoutAName(String hash, String race) {
+    LoadOptions options = createTokenOptions("", hash);
+    LoadOptions partner = createTokenOptions("partner", "0a0a");
+    Runnable addOther = () -> publisher.addIds("list", IdSet.of(1), partner);
+    switch (race) {
+      case "before" -> {
+        addOther.run();
+        publisher.addIds("list", IdSet.of(7), options);
+      }
+      case "batch" ->
+          publishBatch(
+              List.of(
+                  beginUpdate(partner, createAddition(1)),
+                  beginUpdate(options.withLoadId("y"), createAddition(1)),
+                  beginUpdate(options, createAddition(7))));
+      default ->
+          new Publisher(stallFirstPut(Pointer.PREFIX, addOther), environment)
+              .addIds("list", IdSet.of(7), options);
+    }
 
-    assertThatThrownBy(() ->
-            assertThatCode(() -> publisher.addIds("list", IdSet.of(7), NAMED))
-                .doesNotThrowAnyException())
-        .hasMessageContaining("load id x was cancelled");
+    assertContent("list", 1, 7);
+    var other = new Publisher(store, environment);
+    VersionRecord repeat = other.addIds("list", IdSet.of(7), options);
+    assertThat(repeat.version()).isEqualTo(3);
+    assertThat(other.cancelLoad("list", options.getLoadName())).contains(repeat);
+    VersionRecord first = other.addIds("list", IdSet.of(1), createTokenOptions("", "0a0a"));
+    assertThat(first.version()).isEqualTo(2);
+    assertThat(List.of(first.notes(), repeat.notes()).toString()).doesNotContain("0b0b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0b0b"})
+  void aTokenThatMayOnlyAddCancelsNoLoadOfACallerWithoutAName(String hash) {
+    publisher.cancelLoad("list", new LoadName("x", "partner", "0a0a"));
+    publisher.cancelLoad("list", new LoadName("y", "partner", "0a0a"));
+
+    LoadOptions barePartner = createTokenOptions("", "0a0a").withLoadId("y");
+    assertFails(ErrorCode.CONFLICT, () -> publisher.addIds("list", IdSet.of(1), barePartner));
+    publisher.addIds("list", IdSet.of(7), createTokenOptions("", hash));
+    assertContent("list", 7);
+  }
+
+  @Test
+  void aCancellationWithoutANameReportsTheVersionOfATokenThatMayOnlyAddAsAConflict() {
+    LoadOptions partner = createTokenOptions("partner", "0a0a");
+    publisher.addIds("list", IdSet.of(1), partner);
+
+    assertThatThrownBy(() -> publisher.cancelLoad("list", "x"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("token partner has published list@2");
+    assertFails(ErrorCode.CONFLICT, () -> publisher.addIds("list", IdSet.of(7), NAMED));
+    assertThat(publisher.cancelLoad("list", "y")).isEmpty();
+    assertFails(
+        ErrorCode.CONFLICT, () -> publisher.addIds("list", IdSet.of(7), partner.withLoadId("y")));
+    assertThat(publisher.addIds("list", IdSet.of(1), partner).version()).isEqualTo(2);
   }
 
   @Test
@@ -219,6 +268,19 @@ class LoadIdTest extends UpdateFixture {
   }
 
   private static LoadOptions createTokenOptions(String tokenName) {
-    return NAMED.withNote(TokenNames.NOTE, tokenName);
+    return createTokenOptions(tokenName, "");
+  }
+
+  private static LoadOptions createTokenOptions(String tokenName, String tokenHash) {
+    return new LoadOptions(
+        null,
+        null,
+        "x",
+        NAMED.source(),
+        LoadName.createTokenNotes(tokenName, tokenHash),
+        false,
+        false,
+        false,
+        null);
   }
 }

@@ -12,9 +12,9 @@ import io.roost.protocol.TaggedVersion;
 import io.roost.server.QueryParameters;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.metadata.MetadataReader;
-import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadDroppedException;
+import io.roost.storage.publish.LoadName;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.LoadOrigin;
 import io.roost.storage.publish.OutcomeUnknownException;
@@ -238,13 +238,12 @@ final class LoadEndpoints {
             caller.checkNoSurplus();
           }
         };
-    String tokenName = request.principal().getName();
     return new LoadOptions(
         base,
         request.getCount("start_version"),
         request.parameters().getOptional("load_id"),
         Objects.requireNonNullElse(request.parameters().getOptional("source"), "http"),
-        tokenName.isEmpty() ? Map.of() : Map.of(TokenNames.NOTE, tokenName),
+        LoadName.createTokenNotes(request.principal().getName(), request.computeTokenHash()),
         request.getFlag("allow_empty"),
         request.getFlag("override_policy"),
         request.getFlag("allow_removals"),

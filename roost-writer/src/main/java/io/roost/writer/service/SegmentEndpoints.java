@@ -16,7 +16,6 @@ import io.roost.storage.admin.IdHistory;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.SegmentPolicy;
 import io.roost.storage.metadata.VersionRecord;
-import io.roost.storage.publish.LoadName;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.StartQuery;
@@ -176,8 +175,7 @@ final class SegmentEndpoints {
           "The load id has an unescaped '+', which is a space in the parameter load_id but not in a path. Write %20 if the load's URL had '+', or %2B if it had %2B");
     }
     Optional<VersionRecord> winner =
-        publisher.cancelLoad(
-            request.segment(), new LoadName(request.resourceId(), request.principal().getName()));
+        publisher.cancelLoad(request.segment(), request.createLoadName(request.resourceId()));
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("segment", request.segment());
     fields.put("cancelled", winner.isEmpty());
@@ -200,6 +198,9 @@ final class SegmentEndpoints {
     }
     long ageMillis = Math.min(parameters.getLong("age_ms", 0, Long.MAX_VALUE, 0), MAX_AGE_MILLIS);
     String loadId = LoadOptions.DEFAULT.withLoadId(parameters.getOptional("load_id")).loadId();
+    // No addition needs a start record, which would bind the loads of bare tokens too.
+    boolean recordsStart =
+        loadId != null && request.principal().hasRight(Right.WRITE, request.segment());
     StartQuery.Result start =
         publisher.readStartVersion(
             request.segment(),
@@ -209,7 +210,7 @@ final class SegmentEndpoints {
                 parameters.getLong("max_version", 0, Long.MAX_VALUE, Long.MAX_VALUE),
                 request.isPlainAddition(),
                 request.getMode().equals("remove"),
-                loadId == null ? null : new LoadName(loadId, request.principal().getName())));
+                recordsStart ? request.createLoadName(Objects.requireNonNull(loadId)) : null));
     fields.put("version", start.version());
     fields.put("age_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start.sentNanos()));
     return fields;

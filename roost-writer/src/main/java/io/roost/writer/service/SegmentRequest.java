@@ -7,7 +7,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.Principal;
 import io.roost.protocol.Right;
+import io.roost.server.AccessToken;
 import io.roost.server.QueryParameters;
+import io.roost.storage.publish.LoadName;
 import io.roost.writer.EventTimes;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -89,6 +91,17 @@ record SegmentRequest(
 
   void checkRight(Right right) {
     currentPrincipal.get().checkRight(right, segment);
+  }
+
+  LoadName createLoadName(String loadId) {
+    return new LoadName(loadId, principal.getName(), computeTokenHash());
+  }
+
+  /** See {@link LoadName#tokenHash}. */
+  String computeTokenHash() {
+    boolean isNamedWriter =
+        !principal.getName().isEmpty() && principal.hasRight(Right.WRITE, segment);
+    return isNamedWriter ? "" : AccessToken.computeShortHash(head);
   }
 
   /** Returns {@code count}, or null for a token that may only add, to which it reveals members. */

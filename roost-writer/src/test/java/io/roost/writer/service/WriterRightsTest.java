@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tries every request of a writer with every set of rights. A new request needs a row here. */
@@ -342,24 +343,31 @@ class WriterRightsTest {
         .doesNotContain(TokenNames.NOTE);
   }
 
-  @Test
-  void aBareTokenSeesTheLoadsAndCancellationsOfANamedOne() {
+  /** The second token is the first one at a writer whose file has not named it yet. */
+  @ParameterizedTest
+  @CsvSource({"token-write, bare", "token-read-add, token-read-add"})
+  void aBareTokenSeesTheLoadsAndCancellationsOfANamedOne(String named, String bare)
+      throws IOException {
     createSegment("t.a", false);
     String path = "/v1/segments/t.a";
-    sendRequest("token-add", "PUT", path + "?mode=add&load_id=x", "7").join();
-    sendRequest("token-add", "DELETE", path + "/loads/y", "").join();
+    sendRequest(named, "PUT", path + "?mode=add&load_id=x", "7").join();
+    sendRequest(named, "DELETE", path + "/loads/y", "").join();
+    Files.writeString(tokenFile, bare + "\n");
+    while (sendRequest("monitor", "GET", "/metrics", "").join().statusCode() != 401) {
+      LockSupport.parkNanos(20_000_000);
+    }
 
-    assertThat(sendRequest("bare", "PUT", path + "?mode=add&load_id=x", "7").join().body())
+    assertThat(sendRequest(bare, "PUT", path + "?mode=add&load_id=x", "7").join().body())
         .contains("\"version\":2");
-    assertThat(sendRequest("bare", "DELETE", path + "/loads/x", "").join().body())
+    assertThat(sendRequest(bare, "DELETE", path + "/loads/x", "").join().body())
         .contains("\"cancelled\":false");
-    assertThat(sendRequest("bare", "PUT", path + "?mode=add&load_id=y", "8").join().statusCode())
+    assertThat(sendRequest(bare, "PUT", path + "?mode=add&load_id=y", "8").join().statusCode())
         .isEqualTo(409);
   }
 
-  @Test
-  void loadIdsOfOneTokenSettleNoLoadOfAnother() {
-    String token = "token-write";
+  @ParameterizedTest
+  @ValueSource(strings = {"token-write", "bare"})
+  void loadIdsOfOneTokenSettleNoLoadOfAnother(String token) {
     createSegment("t.a", false);
     String path = "/v1/segments/t.a";
     for (String request :
@@ -389,6 +397,8 @@ class WriterRightsTest {
     }
     assertThat(sendRequest(token, "DELETE", path + "/loads/x", "").join().body())
         .contains("\"version\":3");
+    assertThat(sendRequest("bare", "GET", path + "/history", "").join().body())
+        .doesNotContain(TokenNames.HASH_NOTE);
   }
 
   private static boolean hasRights(String token, String alternatives) {
