@@ -1,4 +1,4 @@
-# A restarted reader reports an intact disk cache as corrupt (open)
+# A restarted reader reports an intact disk cache as corrupt
 
 Found by an independent model tester, in 0.6.0.
 
@@ -8,9 +8,10 @@ It is a false alarm: verification rejects the block, and all 5,480 ids that the 
 **Cause.** `IndexLog.loadIndex` applies each record to the `DiskIndex` that probes already read. A probe can so find a run that a later record removes, and whose blocks hold another object by now.
 `BlockStore.reportDamage` excuses only runs that have left the index. After a SIGKILL, the unsaved changes of the last 0.5 s give the same message.
 
-**No fix was attempted yet.**
+**Fix.** Reads look objects up through `BlockStore.findObject`, which finds nothing until the whole log is replayed. Checks during the replay go to a peer or the store, as those for objects later in the log already did.
 
-**The fix to try.** Let `DiskTier.findObject` find nothing until `BlockStore.refreshFiles` has loaded the whole log. Checks during the replay would all go to the store, so measure a restart with a large index.
-The message after a SIGKILL would remain.
+**Rejected.** Serving during the replay and only muting the report would keep the early hits, but would read blocks that are known to be outdated, and hide real damage.
 
-**Test.** `DiskFaultTest.expectedFailureAProbeDuringTheIndexReplayCountsNoCorruption`. It ends the replay early with a malformed record, and then probes.
+**What remains.** After a SIGKILL, a block that was reused in the last 0.5 s still counts as `corrupt`: the saved index is then really wrong about it. The cost at a restart with a large index is not measured.
+
+**Test.** `DiskFaultTest.aProbeDuringTheIndexReplayCountsNoCorruption`. It ends the replay early with a malformed record, and then probes.

@@ -41,7 +41,9 @@ final class BlockStore {
   /** A report that does not fit is repeated by the next read of its run. */
   private final Queue<Damage> damages = new ArrayBlockingQueue<>(1024);
 
-  private @Nullable IndexLog log;
+  /** Null until the whole log has been replayed. */
+  private volatile @Nullable IndexLog log;
+
   private volatile boolean isWritable;
   private volatile int capacityBlocks;
 
@@ -55,6 +57,14 @@ final class BlockStore {
 
   boolean isWritable() {
     return isWritable;
+  }
+
+  /**
+   * Returns null during the replay of the log, when the index has runs that a later record removes,
+   * and whose blocks may hold another object.
+   */
+  @Nullable DiskObject findObject(ObjectId id) {
+    return log == null ? null : index.findObject(id);
   }
 
   int getCapacityBlocks() {

@@ -242,7 +242,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
   }
 
   private @Nullable DiskObject findObject(SegmentVersion version, ReadPool<?> pool) {
-    return pool.isBypassed() ? null : store.index.findObject(ObjectId.of(version));
+    return pool.isBypassed() ? null : store.findObject(ObjectId.of(version));
   }
 
   private void countRead(RangeRequest request) {

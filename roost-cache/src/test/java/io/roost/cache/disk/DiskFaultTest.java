@@ -113,9 +113,8 @@ final class DiskFaultTest {
         .isEqualTo(disk.listSampleIds(next).length);
   }
 
-  /** A known issue: see journal/bugs/index-replay-reports-corruption.md. */
   @Test
-  void expectedFailureAProbeDuringTheIndexReplayCountsNoCorruption() throws IOException {
+  void aProbeDuringTheIndexReplayCountsNoCorruption() throws IOException {
     Path log = disk.fileDirectory.resolve(BlockStore.LOG_NAME);
     disk.startTier(3 * MIB);
     disk.openTier(3 * MIB);
@@ -147,9 +146,7 @@ final class DiskFaultTest {
         .isThrownBy(() -> disk.openTier(3 * MIB));
     assertThat(disk.countUnansweredIds(version, ids)).isEqualTo(ids.length);
 
-    var failureCounts = disk.tier.getStatistics().failureCounts();
-    assertThatExceptionOfType(AssertionError.class)
-        .isThrownBy(() -> assertThat(failureCounts).doesNotContainKey(DiskFailure.CORRUPT));
+    assertThat(disk.tier.getStatistics().failureCounts()).doesNotContainKey(DiskFailure.CORRUPT);
   }
 
   @Test
