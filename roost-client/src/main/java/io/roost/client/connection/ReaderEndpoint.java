@@ -51,6 +51,9 @@ public final class ReaderEndpoint implements Endpoint {
   private volatile long responseNanos =
       System.nanoTime() - FleetLatency.MAX_READ_IDLE_TIMEOUT_NANOS;
 
+  /** When the reader last became unresponsive. */
+  private volatile long unresponsiveSinceNanos;
+
   volatile boolean acceptsParts;
   private volatile boolean isRetired;
 
@@ -178,7 +181,15 @@ public final class ReaderEndpoint implements Endpoint {
     return storeBinding != null;
   }
 
+  /** Returns for how long {@link #isResponsive} has been false. */
+  public long getUnresponsiveNanos() {
+    return isResponsive() ? 0 : System.nanoTime() - unresponsiveSinceNanos;
+  }
+
   void markUnresponsive() {
+    if (isResponsive()) {
+      unresponsiveSinceNanos = System.nanoTime();
+    }
     failureDetector.setResponsive(false);
     if (isProbing.compareAndSet(false, true)) {
       sendProbe(0);

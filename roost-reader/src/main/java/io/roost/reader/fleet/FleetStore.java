@@ -3,6 +3,8 @@ package io.roost.reader.fleet;
 import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import io.roost.protocol.placement.SegmentRate;
+import io.roost.reader.fleet.planner.RateEstimator;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoredObject;
@@ -13,8 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The control plane's objects in the store, under {@code members/}. Thread-safe; never blocks. */
 public class FleetStore {
@@ -39,14 +41,15 @@ public class FleetStore {
   }
 
   CompletableFuture<Optional<SavedAssignment>> readSavedAssignment() {
-    return readSavedAssignment(saved -> saved);
+    return supplyAsync(
+        () -> store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment), executor);
   }
 
-  /** {@code converter} may take seconds, so it runs on the executor. */
-  <T> CompletableFuture<T> readSavedAssignment(Function<Optional<SavedAssignment>, T> converter) {
-    return supplyAsync(
-        () -> converter.apply(store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment)),
-        executor);
+  /** Decoding the rates may take seconds, so it runs on the executor. */
+  CompletableFuture<RateEstimator> restoreRates(Optional<SavedAssignment> saved, long heapBytes) {
+    Stream<SegmentRate> rates =
+        saved.stream().flatMap(found -> found.rateSlices().stream()).flatMap(List::stream);
+    return supplyAsync(() -> RateEstimator.restoreRates(heapBytes, rates), executor);
   }
 
   /** A simulation of a large fleet overrides this, so that its readers share one copy. */

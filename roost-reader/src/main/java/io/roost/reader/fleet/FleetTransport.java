@@ -18,6 +18,9 @@ public interface FleetTransport {
 
   CompletableFuture<?> sendPing(Member peer);
 
+  /** Returns for how long every message and query to {@code peer} has gone unanswered, or 0. */
+  long getUnresponsiveNanos(Member peer);
+
   /** Closes the connections to processes that {@code assignment} does not name. */
   void retainConnections(Assignment assignment);
 }

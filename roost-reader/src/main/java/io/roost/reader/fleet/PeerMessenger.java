@@ -30,6 +30,11 @@ public record PeerMessenger(ConnectionPool pool) implements FleetTransport {
   }
 
   @Override
+  public long getUnresponsiveNanos(Member peer) {
+    return pool.getEndpoint(peer).getUnresponsiveNanos();
+  }
+
+  @Override
   public void retainConnections(Assignment assignment) {
     pool.retainEndpoints(
         Stream.of(assignment.serving(), assignment.target())

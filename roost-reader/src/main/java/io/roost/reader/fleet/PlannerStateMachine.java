@@ -4,7 +4,6 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.REPORT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
-import static java.util.Objects.requireNonNullElse;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
@@ -42,15 +41,12 @@ final class PlannerStateMachine extends StateMachine {
   private static final int SCANNED_VERSIONS_PER_TICK = 20_000;
   private static final int SCAN_PAUSE_FACTOR = 100;
 
-  private record RestoredPlanner(Planner planner, boolean isSaved) {}
-
   private final FleetStore store;
-  private final @Nullable Assignment initialAssignment;
   private final SplittableRandom random;
   private final List<SegmentRate> changes = new ArrayList<>();
   private final Set<Member> probedMembers = new HashSet<>();
 
-  /** Null until the saved assignment has been read, and its members have been probed. */
+  /** In a reader that has just started, null until the saved members have been probed. */
   private @Nullable Planner planner;
 
   /** The planner that records reports, which it does before it can answer them. */
@@ -73,10 +69,16 @@ final class PlannerStateMachine extends StateMachine {
   PlannerStateMachine(Environment environment, @Nullable Assignment assignment) {
     super(environment);
     store = environment.store();
-    initialAssignment = assignment;
     random = new SplittableRandom(self.incarnation() + scheduler.getNanos());
     changeId = random.nextLong();
     saveId = random.nextLong();
+    if (assignment != null) {
+      Planner created = createPlanner(assignment, /* isSaved= */ false);
+      created.restoreSilence(
+          member -> environment.transport().getUnresponsiveNanos(member) / TICK.toNanos());
+      recordingPlanner = created;
+      planner = created;
+    }
   }
 
   /** Returns an epoch that is newer than those of earlier planners, which add one per tick. */
@@ -96,13 +98,12 @@ final class PlannerStateMachine extends StateMachine {
       startTask("delete registrations", () -> store.deleteObsoleteRegistrations(registration));
     }
     Planner current = planner;
-    if (current == null) {
+    if (current == null || !current.hasRates()) {
       startTask(
           "read the saved assignment",
-          () ->
-              store
-                  .readSavedAssignment(this::restorePlanner)
-                  .thenComposeAsync(this::startPlanner, scheduler));
+          () -> store.readSavedAssignment().thenComposeAsync(this::restorePlanner, scheduler));
+    }
+    if (current == null) {
       return;
     }
     continueScan(current);
@@ -240,7 +241,7 @@ final class PlannerStateMachine extends StateMachine {
   }
 
   private CompletableFuture<?> saveAssignment() {
-    if (planner == null || stopped.isDone()) {
+    if (planner == null || !planner.hasRates() || stopped.isDone()) {
       return CompletableFuture.allOf();
     }
     saveTick = tickCount;
@@ -264,37 +265,34 @@ final class PlannerStateMachine extends StateMachine {
             scheduler);
   }
 
-  /**
-   * Runs off the scheduler's thread, which must keep renewing the lease, so it reads only final
-   * fields.
-   */
-  private RestoredPlanner restorePlanner(Optional<SavedAssignment> saved) {
+  /** The member list waits neither for the rates nor, in a running reader, for {@code saved}. */
+  private CompletableFuture<?> restorePlanner(Optional<SavedAssignment> saved) {
     FleetSettings settings = environment.settings();
-    int clockEpoch = getClockEpoch(scheduler);
     Placement alone = Assignment.createDefault(List.of(self), settings.cacheBytes()).serving();
     Assignment base =
-        requireNonNullElse(
-            initialAssignment,
-            saved.map(SavedAssignment::assignment).orElse(Assignment.of(clockEpoch, alone)));
-    boolean isSaved = initialAssignment == null && saved.isPresent();
-    int epoch = clockEpoch - base.epoch() > 0 ? clockEpoch : base.epoch() + 1;
-    var created =
-        new Planner(
-            new Assignment(epoch, base.serving(), base.target(), base.standbyShare()),
-            isSaved,
-            environment.catalog()::findLatestVersion,
-            settings.copyShare(),
-            settings.rateHeapBytes());
-    saved.ifPresent(found -> created.restoreDistributions(found.keyWeights(), found.rangeLoad()));
-    saved.stream()
-        .flatMap(restored -> restored.rateSlices().stream())
-        .forEach(slice -> slice.forEach(created::restoreRate));
-    return new RestoredPlanner(created, isSaved);
+        saved
+            .map(SavedAssignment::assignment)
+            .orElse(Assignment.of(getClockEpoch(scheduler), alone));
+    Planner current = planner != null ? planner : createPlanner(base, saved.isPresent());
+    saved.ifPresent(found -> current.restoreDistributions(found.keyWeights(), found.rangeLoad()));
+    return CompletableFuture.allOf(
+        planner != null ? CompletableFuture.allOf() : startPlanner(current, saved.isPresent()),
+        store
+            .restoreRates(saved, settings.rateHeapBytes())
+            .thenAcceptAsync(current::restoreRates, scheduler));
   }
 
-  private CompletableFuture<Void> startPlanner(RestoredPlanner restored) {
-    Planner created = restored.planner();
-    boolean isSaved = restored.isSaved();
+  private Planner createPlanner(Assignment base, boolean isSaved) {
+    int clockEpoch = getClockEpoch(scheduler);
+    int epoch = clockEpoch - base.epoch() > 0 ? clockEpoch : base.epoch() + 1;
+    return new Planner(
+        new Assignment(epoch, base.serving(), base.target(), base.standbyShare()),
+        isSaved,
+        environment.catalog()::findLatestVersion,
+        environment.settings().copyShare());
+  }
+
+  private CompletableFuture<Void> startPlanner(Planner created, boolean isSaved) {
     Assignment base = created.getAssignment();
     recordingPlanner = created;
     Stream<Member> savedMembers =

@@ -108,6 +108,7 @@ final class MemberStateMachineTest {
   private List<Long> coldIncarnations = List.of();
   private ReportMessage lastReport;
   private List<Member> probeResponders = List.of();
+  private List<Member> unresponsiveMembers = List.of();
 
   /** The key whose reads are throttled until it is overwritten, or null. */
   private String damagedKey;
@@ -188,6 +189,21 @@ final class MemberStateMachineTest {
     runTicks(10_000);
     assertThat(store.readLease().join().writtenAtMillis()).isEqualTo(1_000_000);
     assertThat(driver.isPlanner()).isFalse();
+  }
+
+  @Test
+  void aNewPlannerRemovesAnUnresponsiveMemberAtOnceAndBeforeItHasTheSavedRates() {
+    runTicks(1000);
+    damagedKey = SavedAssignment.KEY;
+    reportError = ErrorCode.READER_UNAVAILABLE;
+    unresponsiveMembers = List.of(PEER);
+    while (!driver.isPlanner()) {
+      runTicks(TICK.toMillis());
+    }
+    runTicks(3 * REPORT_TICKS * TICK.toMillis());
+
+    assertThat(driver.getMembers()).containsExactly(SELF);
+    assertThat(backend.get(SavedAssignment.KEY)).isEmpty();
   }
 
   @Test
@@ -485,7 +501,15 @@ final class MemberStateMachineTest {
 
     @Override
     public CompletableFuture<?> sendPing(Member peer) {
-      return new CompletableFuture<>();
+      return unresponsiveMembers.contains(peer)
+          ? CompletableFuture.failedFuture(
+              new RoostException(ErrorCode.READER_UNAVAILABLE, "injected"))
+          : new CompletableFuture<>();
+    }
+
+    @Override
+    public long getUnresponsiveNanos(Member peer) {
+      return unresponsiveMembers.contains(peer) ? nowNanos : 0;
     }
 
     @Override

@@ -62,6 +62,13 @@ final class SimulatedEndpoints implements EndpointPool {
     }
   }
 
+  long getUnresponsiveNanos(Member member) {
+    SimulatedEndpoint endpoint = endpoints.get(Registration.of(member));
+    return endpoint == null || endpoint.detector.isResponsive()
+        ? 0
+        : cluster.clock.getNanos() - endpoint.unresponsiveSinceNanos;
+  }
+
   /** Returns the reader that answers a check at {@code endpoint}, or null if none does. */
   static @Nullable SimulatedReader connect(Endpoint endpoint) {
     return ((SimulatedEndpoint) endpoint).connect();
@@ -75,6 +82,7 @@ final class SimulatedEndpoints implements EndpointPool {
   private final class SimulatedEndpoint implements Endpoint {
     private final Registration target;
     private final FailureDetector detector;
+    private long unresponsiveSinceNanos;
 
     SimulatedEndpoint(Registration target) {
       this.target = target;
@@ -84,6 +92,7 @@ final class SimulatedEndpoints implements EndpointPool {
     @Nullable SimulatedReader findResponder() {
       SimulatedReader reader = cluster.network.findResponder(machineIndex, target);
       if (detector.setResponsive(reader != null) && reader == null) {
+        unresponsiveSinceNanos = cluster.clock.getNanos();
         process.schedule(PING_INTERVAL_NANOS, this::repeatPing);
       }
       return reader;

@@ -50,6 +50,11 @@ record SimulatedTransport(
   }
 
   @Override
+  public long getUnresponsiveNanos(Member peer) {
+    return endpoints.getUnresponsiveNanos(peer);
+  }
+
+  @Override
   public void retainConnections(Assignment assignment) {
     endpoints.retainMembers(assignment.serving().topology());
   }

@@ -12,17 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fleet's one member list. Not thread-safe. */
 final class Membership {
   private static final int SUSPICION_TICKS = 3 * MESSAGE_TIMEOUT_TICKS / 4;
+  private static final int MULTIPLE_REMOVAL_TICKS = WARM_TIMEOUT_TICKS / 3;
   private static final int WITNESS_COUNT = 2;
 
   private static final class Entry {
     Member member;
     boolean isDraining;
+
+    /** Whether the previous planner's target lacked the member, and it has not answered since. */
+    boolean wasLeaving;
 
     /** Whether the member has loaded a share, so that its cache is worth waiting for. */
     boolean hasBeenWarm;
@@ -45,6 +50,14 @@ final class Membership {
     boolean isSuspect() {
       return silentTicks >= SUSPICION_TICKS;
     }
+
+    boolean isLeaving() {
+      return isDraining || wasLeaving;
+    }
+
+    boolean hasLostStore() {
+      return staleTicks >= MESSAGE_TIMEOUT_TICKS;
+    }
   }
 
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
@@ -52,6 +65,25 @@ final class Membership {
   /** Adds a member that was serving before this planner started. */
   void addMember(Member member) {
     entries.computeIfAbsent(member.incarnation(), _ -> new Entry(member)).hasBeenWarm = true;
+  }
+
+  /** Adds a member that the previous planner's target lacked, unless it is known. */
+  void addLeavingMember(Member member) {
+    if (!entries.containsKey(member.incarnation())) {
+      addMember(member);
+      requireNonNull(entries.get(member.incarnation())).wasLeaving = true;
+    }
+  }
+
+  /**
+   * Counts the ticks for which a member was silent before this planner started. They do not shorten
+   * the wait of a planner without a majority by much, because it may be the isolated one.
+   */
+  void restoreSilence(ToLongFunction<Member> getSilentTicks) {
+    for (Entry entry : entries.values()) {
+      entry.silentTicks =
+          Math.clamp(getSilentTicks.applyAsLong(entry.member), 0, MULTIPLE_REMOVAL_TICKS);
+    }
   }
 
   void recordStatus(MemberStatus status) {
@@ -86,7 +118,7 @@ final class Membership {
     }
     Entry entry = entries.computeIfAbsent(member.incarnation(), _ -> new Entry(member));
     entry.isDraining |= isDraining;
-
+    entry.wasLeaving = false;
     entry.silentTicks = 0;
     entry.witnesses.clear();
     return entry;
@@ -112,15 +144,15 @@ final class Membership {
         !hasMajority()
             ? 2 * WARM_TIMEOUT_TICKS
             : suspectCount > Math.max(2, entries.size() / 10)
-                ? WARM_TIMEOUT_TICKS / 3
+                ? MULTIPLE_REMOVAL_TICKS
                 : MESSAGE_TIMEOUT_TICKS;
     int witnessCount =
         Math.min(
-            WITNESS_COUNT, listMembers(entry -> entry.status != null && !entry.isSuspect()).size());
+            WITNESS_COUNT, listMembers(entry -> !entry.isOnlyProbed && !entry.isSuspect()).size());
     entries
         .values()
         .removeIf(entry ->
-            (entry.isDraining && entry.isSuspect())
+            (entry.isLeaving() && entry.isSuspect())
                 || (entry.silentTicks >= removalTicks && entry.witnesses.size() >= witnessCount));
   }
 
@@ -149,6 +181,12 @@ final class Membership {
     return entry != null && !entry.isSuspect();
   }
 
+  /** Returns whether {@code member} has been removed, or refuses queries without the store. */
+  boolean hasFailed(Member member) {
+    Entry entry = entries.get(member.incarnation());
+    return entry == null || entry.hasLostStore();
+  }
+
   /** Returns whether every staying member that reports and reaches the store is warm. */
   boolean isWarm(Topology target) {
     return streamAwaitedEntries()
@@ -163,7 +201,7 @@ final class Membership {
   private Stream<Entry> streamAwaitedEntries() {
     return entries.values().stream()
         .filter(entry ->
-            !entry.isDraining
+            !entry.isLeaving()
                 && entry.staleTicks == 0
                 && !entry.isSuspect()
                 && !entry.isOnlyProbed);
@@ -184,7 +222,7 @@ final class Membership {
   }
 
   List<Member> listStayingMembers() {
-    return listMembers(entry -> !entry.isDraining && entry.staleTicks < MESSAGE_TIMEOUT_TICKS);
+    return listMembers(entry -> !entry.isLeaving() && !entry.hasLostStore());
   }
 
   List<Member> listSilentMembers() {

@@ -1,6 +1,7 @@
 package io.roost.reader.fleet.planner;
 
 import static io.roost.protocol.placement.Topology.NO_MEMBER;
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.MOVE_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +54,15 @@ public final class Planner {
   private final Map<List<String>, Integer> forwardedCounts = new HashMap<>();
   private final CacheEstimator caches = new CacheEstimator();
   private final RangePlanner ranges;
-  private final RateEstimator rates;
   private final Function<String, @Nullable SegmentVersion> findLatestVersion;
   private final double copyShare;
 
   private Assignment assignment;
+  private RateEstimator rates = new RateEstimator(0);
+  private boolean hasRates;
+
+  /** How long absent members keep their slots after the last change of the target. */
+  private int absenceTimeoutTicks = WARM_TIMEOUT_TICKS;
 
   /** The last target while no member was draining. */
   private Placement stableTarget;
@@ -80,29 +86,29 @@ public final class Planner {
   private long intervalStartNanos;
 
   /**
-   * Continues from {@code assignment}.
+   * Continues from {@code assignment}. Until {@link #restoreRates}, only its members change.
    *
    * @param isSaved whether it comes from the store, so that its members may have stopped long ago.
    *     The caller then probes them, and calls {@link #finishRestore} before it uses the
    *     assignment.
-   * @param heapBytes the heap for the rates, which limits the number of rated segments
    */
   public Planner(
       Assignment assignment,
       boolean isSaved,
       Function<String, @Nullable SegmentVersion> findLatestVersion,
-      double copyShare,
-      long heapBytes) {
+      double copyShare) {
     this.assignment = assignment;
     stableTarget = assignment.target();
     this.findLatestVersion = findLatestVersion;
     this.copyShare = copyShare;
-    rates = new RateEstimator(heapBytes);
     ranges = new RangePlanner(findLatestVersion);
     if (!isSaved) {
       assignment.target().topology().getMembers().stream()
           .filter(member -> !member.isAbsent())
           .forEach(membership::addMember);
+      assignment.serving().topology().getMembers().stream()
+          .filter(member -> !member.isAbsent())
+          .forEach(membership::addLeavingMember);
     }
   }
 
@@ -125,7 +131,13 @@ public final class Planner {
       isRestarting = true;
     } else {
       assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
+      absenceTimeoutTicks = MESSAGE_TIMEOUT_TICKS;
     }
+  }
+
+  /** Takes the ticks for which each member has already been silent to the planner's process. */
+  public void restoreSilence(ToLongFunction<Member> getSilentTicks) {
+    membership.restoreSilence(getSilentTicks);
   }
 
   public Assignment getAssignment() {
@@ -158,8 +170,14 @@ public final class Planner {
     ranges.setCatalogProfile(profile);
   }
 
-  public void restoreRate(SegmentRate rate) {
-    rates.restoreRate(rate);
+  public void restoreRates(RateEstimator restored) {
+    rates = restored;
+    hasRates = true;
+  }
+
+  /** Returns whether {@link #restoreRates} has been called, before which nothing may be saved. */
+  public boolean hasRates() {
+    return hasRates;
   }
 
   /**
@@ -195,7 +213,7 @@ public final class Planner {
 
   public void recordReport(MemberStatus status, LoadReport load) {
     membership.recordStatus(status);
-    if (isRestarting) {
+    if (isRestarting || !hasRates) {
       return;
     }
     rates.addLoads(load.segments());
@@ -239,7 +257,7 @@ public final class Planner {
 
   /** Updates the assignment, and returns the rates that readers need at once. */
   public List<SegmentRate> runTick(long nowNanos) {
-    if (tickCount++ == 0) {
+    if (tickCount++ == 0 || !hasRates) {
       intervalStartNanos = nowNanos;
     }
     targetTicks++;
@@ -258,7 +276,7 @@ public final class Planner {
       stableTarget = assignment.target();
     }
     boolean startsHandover = assignment.target().topology().getId() != previousTargetId;
-    if (tickCount % TICKS_PER_SECOND != 0 && !startsHandover) {
+    if (!hasRates || (tickCount % TICKS_PER_SECOND != 0 && !startsHandover)) {
       return List.of();
     }
     List<SegmentRate> changes =
@@ -296,7 +314,8 @@ public final class Planner {
       moveOrigin = null;
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
-    if (target.getId() == serving.getId() || !membership.hasWarmMajority(serving)) {
+    serving = membership.hasWarmMajority(serving) ? removeFailedMembers(serving, target) : target;
+    if (target.getId() == serving.getId()) {
       serving = target;
     } else if (moveOrigin != null
         || membership.isWarm(target)
@@ -308,11 +327,30 @@ public final class Planner {
     assignment = AssignmentPlanner.planTopologies(assignment, serving, target);
   }
 
+  /**
+   * A failed member has nothing to hand over, so its slots go at once to their standbys, which
+   * callers already use. An absent one keeps its slots while {@code target} awaits it.
+   */
+  private Topology removeFailedMembers(Topology serving, Topology target) {
+    List<Member> remaining =
+        serving.getMembers().stream()
+            .filter(member ->
+                member.isAbsent()
+                    ? target.findMemberIndex(member) != NO_MEMBER
+                    : !membership.hasFailed(member))
+            .toList();
+    if (remaining.size() == serving.getMemberCount()) {
+      return serving;
+    }
+    moveOrigin = null;
+    return remaining.isEmpty() ? target : serving.withMembers(remaining, serving.getScheme());
+  }
+
   /** Returns what serves next. Partitions by name follow the members, so they move at once. */
   private Topology continueMove(Topology serving, Topology target) {
     if (!serving.getScheme().hasLocalSegments()
         || !target.getScheme().hasLocalSegments()
-        || rates.getTotalRate() == 0) {
+        || (hasRates && rates.getTotalRate() == 0)) {
       return target;
     }
     if (moveOrigin == null) {
@@ -332,7 +370,7 @@ public final class Planner {
     boolean hasNewId =
         staying.stream().anyMatch(member -> target.findMemberIndex(member.id()) == NO_MEMBER);
     return target.getMembers().stream()
-        .filter(member -> member.isAbsent() && !hasNewId && targetTicks < WARM_TIMEOUT_TICKS)
+        .filter(member -> member.isAbsent() && !hasNewId && targetTicks < absenceTimeoutTicks)
         .toList();
   }
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * within one. So probes are counted in windows of several lengths. The longest gives the rate, and
  * restarts from a shorter one that contradicts it.
  */
-final class RateEstimator {
+public final class RateEstimator {
   /** The heap of one segment's history and of a name of 24 characters, with room for growth. */
   static final int SEGMENT_BYTES = 136;
 
@@ -68,6 +68,17 @@ final class RateEstimator {
     segmentCounts = new int[4];
   }
 
+  /**
+   * Returns an estimator that continues from {@code savedRates}. It takes seconds for a million.
+   *
+   * @param heapBytes the heap for the rates, which limits the number of rated segments
+   */
+  public static RateEstimator restoreRates(long heapBytes, Stream<SegmentRate> savedRates) {
+    var estimator = new RateEstimator(heapBytes);
+    savedRates.forEach(estimator::restoreRate);
+    return estimator;
+  }
+
   /** Copies what the listings of rates read. */
   RateEstimator(RateEstimator original) {
     maxSegmentCount = original.maxSegmentCount;
@@ -104,7 +115,7 @@ final class RateEstimator {
   }
 
   /** Continues from an earlier planner's estimate. */
-  void restoreRate(SegmentRate rate) {
+  private void restoreRate(SegmentRate rate) {
     byte[] name = rate.segment().getBytes(US_ASCII);
     int row = findOrAddRow(name, 0, name.length);
     if (row < 0) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A planner whose readers, in three zones, report in virtual time. */
 final class PlannerFixture {
@@ -46,11 +47,12 @@ final class PlannerFixture {
     IntStream.range(0, memberCount).forEach(i -> reportingMembers.add(createMember(i)));
     planner =
         new Planner(
-            Assignment.createDefault(reportingMembers, cacheBytes),
-            false,
-            versions::get,
-            0.1,
-            1 << 20);
+            Assignment.createDefault(reportingMembers, cacheBytes), false, versions::get, 0.1);
+    restoreRates(planner);
+  }
+
+  static void restoreRates(Planner planner, SegmentRate... rates) {
+    planner.restoreRates(RateEstimator.restoreRates(1 << 20, Stream.of(rates)));
   }
 
   static Member createMember(int index) {

@@ -1,11 +1,11 @@
 package io.roost.reader.fleet.planner;
 
+import static io.roost.reader.fleet.planner.FleetTimeouts.MESSAGE_TIMEOUT_TICKS;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
@@ -47,23 +47,77 @@ final class PlannerTest {
     assertThat(planner.getAssignment().serving()).isEqualTo(serving);
   }
 
-  /** A known issue: see journal/bugs/dead-reader-awaits-disk-backlog.md. */
-  @Test
-  void expectedFailureADeadMemberIsRemovedWhileTheSurvivorsAreNotWarm() {
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "killed while draining", "restarted", "without the store"})
+  void aFailedMemberIsRemovedWhileTheSurvivorsAreNotWarm(String failure) {
     fleet.runSeconds(5);
-    assertThat(fleet.getServingMembers()).hasSize(3);
     fleet.isWarm = false;
-    Member deadMember = fleet.reportingMembers.removeLast();
-    fleet.runSeconds(10);
-    List<Member> servingMembers = fleet.getServingMembers();
+    List<Member> survivors = createMembers(0, 2);
+    Member failed = fleet.reportingMembers.getLast();
+    if (failure.equals("killed while draining")) {
+      fleet.drainingMembers.add(failed);
+      fleet.runSeconds(1);
+    }
+    assertThat(fleet.getServingMembers()).hasSize(3);
+    switch (failure) {
+      case "without the store" -> fleet.staleMembers.add(failed);
+      case "restarted" ->
+          fleet.reportingMembers.set(
+              2, new Member(failed.id(), failed.address(), 100, failed.zone()));
+      default -> fleet.reportingMembers.remove(failed);
+    }
+    fleet.runSeconds(2);
 
-    assertThat(fleet.getAssignment().target().topology().getMembers())
-        .isEqualTo(fleet.reportingMembers);
-    fleet.isWarm = true;
-    fleet.runSeconds(1);
-    assertThat(fleet.getServingMembers()).isEqualTo(fleet.reportingMembers);
-    assertThatThrownBy(() -> assertThat(servingMembers).doesNotContain(deadMember))
-        .isInstanceOf(AssertionError.class);
+    assertThat(fleet.getServingMembers()).isEqualTo(survivors);
+  }
+
+  @Test
+  void aRemovalEndsNoHandoverToAJoiningReader() {
+    fleet.isWarm = false;
+    Member joiner = PlannerFixture.createMember(3);
+    fleet.reportingMembers.set(2, joiner);
+    fleet.runSeconds(5);
+
+    assertThat(fleet.getServingMembers()).isEqualTo(createMembers(0, 2));
+    assertThat(fleet.getAssignment().target().topology().getMembers()).contains(joiner);
+  }
+
+  @Test
+  void aNewPlannerKeepsADrainingMemberUntilItIsSilent() {
+    Placement target = createAssignment(0, 2).target();
+    var assignment = new Assignment(1, createAssignment(0, 3).serving(), target, 0);
+    var planner = new Planner(assignment, false, _ -> null, 0.1);
+    runTicks(planner, TICKS_PER_SECOND, createMembers(0, 2), 2);
+    assertThat(planner.getAssignment()).isEqualTo(assignment);
+
+    runTicks(planner, TICKS_PER_SECOND, createMembers(0, 2), 2);
+    assertThat(planner.getAssignment().serving().topology().getMembers())
+        .isEqualTo(createMembers(0, 2));
+  }
+
+  @Test
+  void aNewPlannerCountsEarlierSilenceAndStillNeedsWitnesses() {
+    List<Member> survivors = createMembers(0, 6);
+    var planner = new Planner(createAssignment(0, 9), false, _ -> null, 0.1);
+    planner.restoreSilence(member -> survivors.contains(member) ? 0 : 5 * TICKS_PER_SECOND);
+    List<Long> suspects = createMembers(6, 9).stream().map(Member::incarnation).toList();
+    for (Member witness : survivors.subList(0, 2)) {
+      assertThat(planner.getAssignment().serving().topology().getMemberCount()).isEqualTo(9);
+      planner.recordReport(
+          new MemberStatus(witness, false, false, 1 << 30, 1, suspects), LoadReport.EMPTY);
+      planner.runTick(0);
+    }
+
+    assertThat(planner.getAssignment().serving().topology().getMembers()).isEqualTo(survivors);
+  }
+
+  @Test
+  void aJoiningPlannerRemovesADeadMemberOfARunningFleetAfterTheMessageTimeout() {
+    Planner planner = restorePlanner(createAssignment(0, 3), createMembers(0, 2));
+    runTicks(planner, MESSAGE_TIMEOUT_TICKS + 1, createMembers(0, 2), 2);
+
+    assertThat(planner.getAssignment().serving().topology().getMembers())
+        .isEqualTo(createMembers(0, 2));
   }
 
   @Test
@@ -102,7 +156,7 @@ final class PlannerTest {
   @Test
   void aRestartedFleetKeepsItsSavedRatesUntilItIsWarm() {
     Planner planner = restorePlanner(createAssignment(0, 1), List.of());
-    planner.restoreRate(new SegmentRate("refused", 100, 100, 100));
+    PlannerFixture.restoreRates(planner, new SegmentRate("refused", 100, 100, 100));
     Member saved = PlannerFixture.createMember(0);
     var restarted = new Member(saved.id(), saved.address(), 100, saved.zone());
     var load = new LoadReport(List.of(new SegmentLoad("answered", 1, 1)), Map.of());
@@ -175,8 +229,7 @@ final class PlannerTest {
   void aNewPlannerContinuesAHandoverUntilEveryMemberHasReported() {
     Placement serving = createAssignment(0, 2).serving();
     Placement target = createAssignment(0, 3).target();
-    var planner =
-        new Planner(new Assignment(1, serving, target, 0), false, _ -> null, 0.1, 1 << 20);
+    var planner = new Planner(new Assignment(1, serving, target, 0), false, _ -> null, 0.1);
     Member first = PlannerFixture.createMember(0);
     planner.recordReport(
         new MemberStatus(first, false, false, 1 << 30, target.topology().getId(), List.of()),
@@ -244,11 +297,11 @@ final class PlannerTest {
 
   @Test
   void aSaveUsesTheRatesOfItsStart() {
-    var planner = new Planner(Assignment.EMPTY, false, _ -> null, 0.1, 1 << 20);
-    planner.restoreRate(new SegmentRate("low", 10, 10, 10));
-    planner.restoreRate(new SegmentRate("high", 20, 20, 10));
-    var save = planner.startSave();
-    planner.restoreRate(new SegmentRate("later", 30, 30, 10));
+    PlannerFixture.restoreRates(
+        fleet.planner, new SegmentRate("low", 10, 10, 10), new SegmentRate("high", 20, 20, 10));
+    var save = fleet.planner.startSave();
+    reportProbe("later");
+    fleet.runSeconds(1);
 
     assertThat(save.apply(Stream.empty())).map(SegmentRate::segment).containsExactly("high", "low");
   }
@@ -274,7 +327,8 @@ final class PlannerTest {
   }
 
   private static Planner restorePlanner(Assignment saved, List<Member> answeringMembers) {
-    var planner = new Planner(saved, true, _ -> null, 0.1, 1 << 20);
+    var planner = new Planner(saved, true, _ -> null, 0.1);
+    PlannerFixture.restoreRates(planner);
     answeringMembers.forEach(member -> planner.recordProbeReply(member, false));
     planner.finishRestore();
     return planner;
