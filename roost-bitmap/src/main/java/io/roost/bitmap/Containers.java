@@ -1,6 +1,7 @@
 package io.roost.bitmap;
 
 import static io.roost.bitmap.LittleEndian.U16;
+import static io.roost.bitmap.LittleEndian.U32;
 import static io.roost.bitmap.LittleEndian.U64;
 
 import java.lang.foreign.MemorySegment;
@@ -100,26 +101,48 @@ final class Containers {
       int[] ids,
       int start) {
     int baseId = key << 16;
+    return switch (type) {
+      case ARRAY -> decodeArray(memory, offset, cardinality, baseId, ids, start);
+      case BITMAP -> decodeBitmap(memory, offset, baseId, ids, start);
+      case RUN -> decodeRuns(memory, offset, baseId, ids, start);
+    };
+  }
+
+  /**
+   * Copies pairs of values to the end of the output and expands them in place, because a new reader
+   * runs this in C1, where each access to {@code memory} takes as long as ten values.
+   */
+  private static int decodeArray(
+      MemorySegment memory, long offset, int cardinality, int baseId, int[] ids, int start) {
+    int end = start + cardinality;
+    int pairCount = cardinality / 2;
+    MemorySegment.copy(memory, U32, offset, ids, end - pairCount, pairCount);
+    for (int i = 0; i < pairCount; i++) {
+      int pair = ids[end - pairCount + i];
+      ids[start + 2 * i] = baseId + (char) pair;
+      ids[start + 2 * i + 1] = baseId + (pair >>> 16);
+    }
+    ids[end - 1] = baseId + getValue(memory, offset, cardinality - 1);
+    return end;
+  }
+
+  private static int decodeBitmap(
+      MemorySegment memory, long offset, int baseId, int[] ids, int start) {
     int end = start;
-    switch (type) {
-      case ARRAY -> {
-        for (int i = 0; i < cardinality; i++) {
-          ids[end++] = baseId + getValue(memory, offset, i);
-        }
-      }
-      case BITMAP -> {
-        for (int i = 0; i < Chunks.WORD_COUNT; i++) {
-          end = Chunks.extractWordIds(baseId + i * Long.SIZE, getWord(memory, offset, i), ids, end);
-        }
-      }
-      case RUN -> {
-        int runCount = getRunCount(memory, offset);
-        for (int i = 0; i < runCount; i++) {
-          int last = getRunLast(memory, offset, i);
-          for (int value = getRunFirst(memory, offset, i); value <= last; value++) {
-            ids[end++] = baseId + value;
-          }
-        }
+    for (int i = 0; i < Chunks.WORD_COUNT; i++) {
+      end = Chunks.extractWordIds(baseId + i * Long.SIZE, getWord(memory, offset, i), ids, end);
+    }
+    return end;
+  }
+
+  private static int decodeRuns(
+      MemorySegment memory, long offset, int baseId, int[] ids, int start) {
+    int end = start;
+    int runCount = getRunCount(memory, offset);
+    for (int i = 0; i < runCount; i++) {
+      int last = getRunLast(memory, offset, i);
+      for (int value = getRunFirst(memory, offset, i); value <= last; value++) {
+        ids[end++] = baseId + value;
       }
     }
     return end;

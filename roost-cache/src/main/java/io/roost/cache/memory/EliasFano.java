@@ -96,32 +96,72 @@ public final class EliasFano {
             cardinality, (values[cardinality - 1] >>> 16) - firstKey + 1, chunkCount);
     Arrays.fill(words, 0, layout.getWordCount(cardinality), 0);
     words[0] = layout.encodeHeader();
-    int lowBitCount = layout.lowBitCount;
-    int firstSample = getSampleOffset(layout.keyCount) * FIELDS_PER_WORD;
-    int sample = firstSample;
+    // A cold cache spends a third of its thread here. Short loops keep to registers, also in C1.
     for (int chunk = 0, i = 0; chunk < chunkCount; chunk++) {
       int key = Page.getKey(source, offset, chunk);
       if (layout.keyCount != 0) {
         buffer.setAtIndex(FIELD, (long) FIELDS_PER_WORD + chunk, (char) key);
       }
-      long base = (long) (layout.keyCount != 0 ? chunk : key - firstKey) << 16;
-      for (int end = i + Page.getCardinality(source, offset, chunk); i < end; i++) {
-        long value = base | (char) values[i];
-        int bucket = (int) (value >>> lowBitCount);
-        for (; sample <= firstSample + (bucket >>> SAMPLE_SHIFT); sample++) {
-          buffer.setAtIndex(FIELD, sample, (char) i);
+      int end = i + Page.getCardinality(source, offset, chunk);
+      subtractBase(values, i, end, (layout.keyCount != 0 ? key - chunk : firstKey) << 16);
+      i = end;
+    }
+    encodeSamples(layout, cardinality);
+    encodeBuckets(values, cardinality, layout.lowBitCount, words, layout.upperOffset);
+    packLowBits(values, cardinality, layout.lowBitCount, words, layout.lowOffset);
+  }
+
+  private static void subtractBase(int[] values, int start, int end, int base) {
+    for (int i = start; i < end; i++) {
+      values[i] -= base;
+    }
+  }
+
+  private void encodeSamples(Layout layout, int cardinality) {
+    int firstField = getSampleOffset(layout.keyCount) * FIELDS_PER_WORD;
+    for (int field = firstField, low = 0; field < layout.upperOffset * FIELDS_PER_WORD; field++) {
+      long minValue = (long) (field - firstField) << SAMPLE_SHIFT << layout.lowBitCount;
+      for (int high = cardinality; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (Integer.toUnsignedLong(values[middle]) < minValue) {
+          low = middle + 1;
+        } else {
+          high = middle;
         }
-        words[layout.upperOffset + ((bucket + i) >>> 6)] |= 1L << (bucket + i);
-        long low = value & ((1L << lowBitCount) - 1);
-        int lowPosition = i * lowBitCount;
-        int lowIndex = layout.lowOffset + (lowPosition >>> 6);
-        words[lowIndex] |= low << lowPosition;
-        words[lowIndex + 1] = low >>> 1 >>> ~lowPosition;
+      }
+      buffer.setAtIndex(FIELD, field, (char) low);
+    }
+  }
+
+  private static void encodeBuckets(
+      int[] values, int count, int lowBitCount, long[] words, int upperOffset) {
+    long word = 0;
+    for (int i = 0, previousIndex = 0; i < count; i++) {
+      int position = (int) (Integer.toUnsignedLong(values[i]) >>> lowBitCount) + i;
+      int wordIndex = position >>> 6;
+      // The mask clears the word without a branch when the index has grown.
+      word = (word & ~((previousIndex - wordIndex) >> 31)) | (1L << position);
+      words[upperOffset + wordIndex] = word;
+      previousIndex = wordIndex;
+    }
+  }
+
+  private static void packLowBits(
+      int[] values, int count, int bitCount, long[] words, int lowOffset) {
+    long mask = (1L << bitCount) - 1;
+    long word = 0;
+    int wordIndex = lowOffset;
+    for (int i = 0, usedBitCount = 0; i < count; i++) {
+      long low = values[i] & mask;
+      word |= low << usedBitCount;
+      usedBitCount += bitCount;
+      if (usedBitCount >= Long.SIZE) {
+        words[wordIndex++] = word;
+        usedBitCount -= Long.SIZE;
+        word = low >>> (bitCount - usedBitCount);
       }
     }
-    for (; sample < layout.upperOffset * FIELDS_PER_WORD; sample++) {
-      buffer.setAtIndex(FIELD, sample, (char) cardinality);
-    }
+    words[wordIndex] = word;
   }
 
   /** Writes the stored page whose Elias-Fano form is in the buffer. */
