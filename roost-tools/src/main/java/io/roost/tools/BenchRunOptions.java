@@ -99,7 +99,7 @@ final class BenchRunOptions {
       names = "--scenario",
       paramLabel = "KIND[:READERS][@START][+SECONDS]",
       description =
-          "republish, kill, pause, stall, restart, rolling-restart, updates, scans, cold-count, cold-counts, cold-campaigns, warmed-campaigns, overload=PATTERN or side-traffic=PATTERN. READERS is a number, zone or all. START counts seconds from the start of the warm-up. Repeatable.")
+          "republish, kill, pause, stall, restart, rolling-restart, updates, scans, cold-count, cold-counts, cold-campaigns, warmed-campaigns, replaced-campaigns, overload=PATTERN or side-traffic=PATTERN. READERS is a number, zone or all. START counts seconds from the start of the warm-up. Repeatable.")
   private List<String> scenarios = new ArrayList<>();
 
   RunSettings createSettings(int shardCount) {

@@ -37,6 +37,7 @@ public final class LoadDriver implements AutoCloseable {
   private final StoreMonitor storeMonitor;
   private final ColdCounts coldCounts;
   private final Map<Scenario, ColdCampaigns> coldCampaigns = new HashMap<>();
+  private final Map<Scenario, ReplacedCampaigns> replacedCampaigns = new HashMap<>();
   private final Set<Task> tasks;
   private final int shardIndex;
   private final Shard publishShard;
@@ -76,6 +77,8 @@ public final class LoadDriver implements AutoCloseable {
         var campaigns = new ColdCampaigns(traffic.getDataset(), coldCampaigns.size());
         campaigns.publishAudiences(writer);
         coldCampaigns.put(scenario, campaigns);
+      } else if (scenario.kind() == Scenario.Kind.REPLACED_CAMPAIGNS) {
+        replacedCampaigns.put(scenario, new ReplacedCampaigns(traffic.getDataset(), settings.traffic(), replacedCampaigns.size()));
       }
     }
     if (tasks.contains(Task.CHECKS)) {
@@ -152,6 +155,9 @@ public final class LoadDriver implements AutoCloseable {
                   progress.accept(
                       requireNonNull(coldCampaigns.get(scenario))
                           .runScenario(run, countClient, scenario));
+              case REPLACED_CAMPAIGNS ->
+                  requireNonNull(replacedCampaigns.get(scenario))
+                      .runScenario(run, publishes, drivers.stream().<CheckClient>map(DriverClients::checks).toList(), scenario);
               case OVERLOAD ->
                   new OverloadDriver(
                           run, scenario.getOverloadKind(), traffic.getDataset(), coldCounts)

@@ -66,6 +66,7 @@ final class PublishDriver {
             .toList());
   }
 
+  /** Returns at the acknowledgement. Another task probes the readers. */
   void publishSegment(SyntheticSegment segment, Publish.Kind kind) {
     long startNanos;
     boolean isUpdate = kind == Publish.Kind.UPDATE;
@@ -99,6 +100,8 @@ final class PublishDriver {
           isUpdate ? Timing.UPDATE : Timing.PUBLISH, startNanos, acknowledgedNanos);
       run.recorder.recordTiming(Timing.ACKNOWLEDGEMENT, lastByteNanos.get(), acknowledgedNanos);
     }
+    SegmentVersion published = observed;
+    run.startTask("probe", () -> {
     run.clock.sleepUntil(acknowledgedNanos + Verifier.FRESHNESS_NANOS);
     probeReaders(
         segment,
@@ -106,9 +109,10 @@ final class PublishDriver {
         kind == Publish.Kind.COLD_REPLACEMENT
             ? List.of(readers.get(ThreadLocalRandom.current().nextInt(readers.size())))
             : readers);
-    if (observed != null) {
-      observeEffects(observed, RunClock.toSecond(acknowledgedNanos), !isUpdate);
+    if (published != null) {
+      observeEffects(published, RunClock.toSecond(acknowledgedNanos), !isUpdate);
     }
+    });
   }
 
   /** Asks each target about one changed id. More ids would add noticeably to the misses. */

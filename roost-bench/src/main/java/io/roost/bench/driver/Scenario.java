@@ -51,6 +51,8 @@ public record Scenario(
     COLD_CAMPAIGNS,
     /** As above, after {@code roost warm}. */
     WARMED_CAMPAIGNS,
+    /** Replaces twelve audiences, and then triples the rate with shuffled campaigns on them. */
+    REPLACED_CAMPAIGNS,
     /** Sends the requests of a {@link SidePattern} for the duration. */
     SIDE_TRAFFIC,
     /** Overloads the fleet with the requests of an {@link OverloadKind}, in four steps. */

@@ -15,12 +15,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /**
- * One client for each zone of a driver. They take the checks in turn, from one thread, and their
- * requests are counted.
+ * One client for each zone of a driver. They take the checks in turn, and their requests are
+ * counted.
  */
 final class ZoneClients implements CheckClient, AutoCloseable {
   private final Fleet fleet;
@@ -29,7 +30,7 @@ final class ZoneClients implements CheckClient, AutoCloseable {
   private final Map<Metric, LongAdder> counters =
       Stream.of(Metric.HEDGES, Metric.RETRIES, Metric.CROSS_ZONE_REQUESTS)
           .collect(toMap(metric -> metric, _ -> new LongAdder()));
-  private int clientIndex;
+  private final AtomicLong checkCount = new AtomicLong();
 
   ZoneClients(RunSettings settings, Fleet fleet, int driverIndex) {
     this.fleet = fleet;
@@ -83,8 +84,7 @@ final class ZoneClients implements CheckClient, AutoCloseable {
 
   @Override
   public CompletableFuture<CheckAnswer> sendCheck(Query query, long[] ids) {
-    clientIndex = (clientIndex + 1) % clients.size();
-    return clients.get(clientIndex).sendCheck(query, ids);
+    return clients.get(Math.floorMod(checkCount.incrementAndGet(), clients.size())).sendCheck(query, ids);
   }
 
   int getClientCount() {

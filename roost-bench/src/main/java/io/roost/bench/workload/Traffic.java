@@ -53,17 +53,23 @@ public final class Traffic implements TrafficModel {
     countSeed = seeds.nextLong() + settings.offsetSeconds();
     burstStartNanos = Duration.ofSeconds(settings.burstStartSeconds()).toNanos();
     segmentQueries = dataset.getSegments().stream().map(Query::createIntersection).toList();
+    audiences = hasCampaigns() ? listAudiences(dataset, settings) : List.of();
+  }
+
+  /** Returns the segments that campaigns may use, or throws if there is none. */
+  public static List<SyntheticSegment> listAudiences(Dataset dataset, TrafficSettings settings) {
     long min = settings.minAudienceCardinality();
     long max = min * AUDIENCE_CARDINALITY_RATIO;
-    audiences =
+    List<SyntheticSegment> audiences =
         dataset.getOtherSegments().stream()
             .filter(segment -> segment.getCardinality() >= min && segment.getCardinality() <= max)
             .toList();
-    if (audiences.isEmpty() && hasCampaigns()) {
+    if (audiences.isEmpty()) {
       throw Arguments.createError(
           "minAudienceCardinality is %d, but no segment has %d..%d members"
               .formatted(min, min, max));
     }
+    return audiences;
   }
 
   @Override
