@@ -78,7 +78,10 @@ public final class LoadDriver implements AutoCloseable {
         campaigns.publishAudiences(writer);
         coldCampaigns.put(scenario, campaigns);
       } else if (scenario.kind() == Scenario.Kind.REPLACED_CAMPAIGNS) {
-        replacedCampaigns.put(scenario, new ReplacedCampaigns(traffic.getDataset(), settings.traffic(), replacedCampaigns.size()));
+        replacedCampaigns.put(
+            scenario,
+            new ReplacedCampaigns(
+                traffic.getDataset(), settings.traffic(), replacedCampaigns.size()));
       }
     }
     if (tasks.contains(Task.CHECKS)) {
@@ -157,7 +160,11 @@ public final class LoadDriver implements AutoCloseable {
                           .runScenario(run, countClient, scenario));
               case REPLACED_CAMPAIGNS ->
                   requireNonNull(replacedCampaigns.get(scenario))
-                      .runScenario(run, publishes, drivers.stream().<CheckClient>map(DriverClients::checks).toList(), scenario);
+                      .runScenario(
+                          run,
+                          publishes,
+                          drivers.stream().<CheckClient>map(DriverClients::checks).toList(),
+                          scenario);
               case OVERLOAD ->
                   new OverloadDriver(
                           run, scenario.getOverloadKind(), traffic.getDataset(), coldCounts)

@@ -101,18 +101,20 @@ final class PublishDriver {
       run.recorder.recordTiming(Timing.ACKNOWLEDGEMENT, lastByteNanos.get(), acknowledgedNanos);
     }
     SegmentVersion published = observed;
-    run.startTask("probe", () -> {
-    run.clock.sleepUntil(acknowledgedNanos + Verifier.FRESHNESS_NANOS);
-    probeReaders(
-        segment,
-        version,
-        kind == Publish.Kind.COLD_REPLACEMENT
-            ? List.of(readers.get(ThreadLocalRandom.current().nextInt(readers.size())))
-            : readers);
-    if (published != null) {
-      observeEffects(published, RunClock.toSecond(acknowledgedNanos), !isUpdate);
-    }
-    });
+    run.startTask(
+        "probe",
+        () -> {
+          run.clock.sleepUntil(acknowledgedNanos + Verifier.FRESHNESS_NANOS);
+          probeReaders(
+              segment,
+              version,
+              kind == Publish.Kind.COLD_REPLACEMENT
+                  ? List.of(readers.get(ThreadLocalRandom.current().nextInt(readers.size())))
+                  : readers);
+          if (published != null) {
+            observeEffects(published, RunClock.toSecond(acknowledgedNanos), !isUpdate);
+          }
+        });
   }
 
   /** Asks each target about one changed id. More ids would add noticeably to the misses. */

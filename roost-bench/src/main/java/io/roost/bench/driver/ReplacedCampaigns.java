@@ -42,7 +42,8 @@ final class ReplacedCampaigns {
     seed = settings.seed() + ((scenarioIndex + 1L) << 32);
     queries =
         IntStream.range(0, Math.min(CAMPAIGN_COUNT, audiences.size()))
-            .mapToObj(i -> audiences.get((scenarioIndex * NEW_AUDIENCE_COUNT + i) % audiences.size()))
+            .mapToObj(
+                i -> audiences.get((scenarioIndex * NEW_AUDIENCE_COUNT + i) % audiences.size()))
             .map(audience ->
                 Query.createExclusion(audience, dataset.getEuResidents(), dataset.getOptedOut()))
             .toList();
@@ -51,7 +52,8 @@ final class ReplacedCampaigns {
   /** Replaces the audiences, and then starts a task that sends checks through each client. */
   void runScenario(
       RunContext run, PublishDriver publishes, List<CheckClient> clients, Scenario scenario) {
-    List<SyntheticSegment> audiences = queries.stream().map(ReplacedCampaigns::getAudience).toList();
+    List<SyntheticSegment> audiences =
+        queries.stream().map(ReplacedCampaigns::getAudience).toList();
     StorageEnvironment.SYSTEM.forEachInParallel(
         audiences,
         audiences.size(),

@@ -84,7 +84,9 @@ final class ZoneClients implements CheckClient, AutoCloseable {
 
   @Override
   public CompletableFuture<CheckAnswer> sendCheck(Query query, long[] ids) {
-    return clients.get(Math.floorMod(checkCount.incrementAndGet(), clients.size())).sendCheck(query, ids);
+    return clients
+        .get(Math.floorMod(checkCount.incrementAndGet(), clients.size()))
+        .sendCheck(query, ids);
   }
 
   int getClientCount() {

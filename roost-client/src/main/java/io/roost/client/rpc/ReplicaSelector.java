@@ -6,6 +6,7 @@ import io.roost.protocol.Member;
 import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -145,25 +146,29 @@ public final class ReplicaSelector {
 
   /**
    * Returns at least one of {@code operands}, without those that do not narrow the choice. Every
-   * reader holds an operand with as many replicas, and operands by range rank the readers alike.
+   * reader holds an operand with as many replicas. Operands by range rank the readers alike, so the
+   * one with the fewest replicas stands for all, and is repeated until it outnumbers those by name.
+   * See journal/decisions/replaced-audiences.md.
    */
   public static SegmentPlacement[] selectDecidingOperands(SegmentPlacement[] operands) {
     List<SegmentPlacement> deciding = new ArrayList<>();
-    int rangeIndex = -1;
+    SegmentPlacement byRange = null;
+    int byRangeCount = 0;
     for (SegmentPlacement operand : operands) {
       if (operand.getReplicaCount() == operand.getTopology().getMemberCount()) {
         continue;
       }
-      if (!operand.getRule().isByRange()) {
-        if (deciding.size() < MAX_DECIDING_OPERAND_COUNT) {
-          deciding.add(operand);
+      if (operand.getRule().isByRange()) {
+        byRangeCount++;
+        if (byRange == null || operand.getReplicaCount() < byRange.getReplicaCount()) {
+          byRange = operand;
         }
-      } else if (rangeIndex < 0) {
-        rangeIndex = deciding.size();
+      } else if (deciding.size() < MAX_DECIDING_OPERAND_COUNT) {
         deciding.add(operand);
-      } else if (operand.getReplicaCount() < deciding.get(rangeIndex).getReplicaCount()) {
-        deciding.set(rangeIndex, operand);
       }
+    }
+    if (byRange != null) {
+      deciding.addAll(Collections.nCopies(Math.min(byRangeCount, deciding.size() + 1), byRange));
     }
     return deciding.isEmpty()
         ? new SegmentPlacement[] {operands[0]}

@@ -58,6 +58,29 @@ class ReplicaSelectorTest {
   }
 
   @Test
+  void decidingOperandsSelectTheSameReaderAsAllOperands() {
+    SegmentPlacement filter = locateSegment("filter", hot.getRule());
+    SegmentPlacement exclusion = locateSegment("exclusion", hot.getRule());
+    SegmentPlacement otherCold = locateSegment("other-cold", SegmentRule.DEFAULT);
+    SegmentPlacement[][] expressions = {
+      {cold, hot},
+      {cold, hot, filter},
+      {cold, everywhere, hot, filter, exclusion},
+      {cold, otherCold, hot, filter}
+    };
+    for (SegmentPlacement[] operands : expressions) {
+      SegmentPlacement[] deciding = ReplicaSelector.selectDecidingOperands(operands);
+      for (int id : random.ints(200).toArray()) {
+        assertThat(selectEndpoint(id, Scope.ALL, List.of(), deciding))
+            .isEqualTo(selectEndpoint(id, Scope.ALL, List.of(), operands));
+      }
+    }
+    assertThat(
+            ReplicaSelector.selectDecidingOperands(new SegmentPlacement[] {hot, filter, exclusion}))
+        .containsExactly(hot);
+  }
+
+  @Test
   void prefersFewRequestsInFlightWithoutAZone() {
     selector = ReplicaSelector.forClient(topology, this::getEndpoint, Member.NO_ZONE, 0);
     getChoice(hot, 0).pendingCount = 2;
