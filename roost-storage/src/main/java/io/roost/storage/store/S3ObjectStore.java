@@ -53,6 +53,9 @@ import software.amazon.awssdk.utils.Md5Utils;
  * their completion have no total timeout, only that of {@link IdleTimeoutHttpClient}.
  */
 final class S3ObjectStore implements ObjectStore {
+  /** Beside continuous deletes, MinIO denies about one write in 1,000. */
+  private static final int MAX_DENIED_WRITE_COUNT = 4;
+
   private final S3Client client;
   private final @Nullable RangeClient rangeClient;
   private final StoreCredentials credentials;
@@ -263,7 +266,8 @@ final class S3ObjectStore implements ObjectStore {
             .contentMD5(computeContentMd5(content, content.length))
             .build();
     try {
-      return send("PUT", key, () -> client.putObject(request, createBody(content, content.length)))
+      return sendWrite(
+              "PUT", key, () -> client.putObject(request, createBody(content, content.length)))
           .eTag();
     } catch (StoreException failure) {
       throw new StoreException(
@@ -426,7 +430,7 @@ final class S3ObjectStore implements ObjectStore {
         IntStream.range(0, partEtags.size())
             .mapToObj(i -> CompletedPart.builder().partNumber(i + 1).eTag(partEtags.get(i)).build())
             .toList();
-    send(
+    sendWrite(
         "CompleteMultipartUpload",
         key,
         () ->
@@ -529,6 +533,23 @@ final class S3ObjectStore implements ObjectStore {
     } catch (StoreException failure) {
       if (failure.getKind() != Kind.NOT_FOUND) {
         throw failure;
+      }
+    }
+  }
+
+  /**
+   * Sends a request that creates an object, and repeats it at once after {@code AccessDenied}.
+   * MinIO returns that, and writes nothing, if a concurrent delete removes the key's emptied
+   * directory.
+   */
+  private <T extends S3Response> T sendWrite(String operation, String key, Supplier<T> request) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return send(operation, key, request);
+      } catch (StoreException failure) {
+        if (attemptCount == MAX_DENIED_WRITE_COUNT || !S3Replies.isAccessDenied(failure)) {
+          throw failure;
+        }
       }
     }
   }

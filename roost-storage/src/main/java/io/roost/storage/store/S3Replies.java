@@ -106,6 +106,12 @@ final class S3Replies {
     return condition.expectedEtag() == null ? Kind.UNAVAILABLE : Kind.PRECONDITION_FAILED;
   }
 
+  static boolean isAccessDenied(StoreException failure) {
+    return failure.getCause() instanceof AwsServiceException error
+        && failure.getKind() == Kind.REJECTED
+        && getErrorCode(error).equals("AccessDenied");
+  }
+
   /** Returns the headers of the 304 that caused {@code failure}, if one did. */
   static Optional<SdkHttpResponse> findNotModified(StoreException failure) {
     return failure.getCause() instanceof AwsServiceException error && error.statusCode() == 304

@@ -32,6 +32,10 @@ class S3RepliesTest {
   private static final byte[] CONTENT = {1};
 
   private final List<Headers> requestHeaders = new CopyOnWriteArrayList<>();
+
+  /** This many first requests get 403 instead. */
+  private volatile int deniedRequestCount;
+
   private HttpServer server;
   @AutoClose ObjectStore store;
 
@@ -50,8 +54,11 @@ class S3RepliesTest {
             exchange.getRequestBody().readAllBytes();
             exchange.getResponseHeaders().putAll(Headers.of(headers));
             exchange.getResponseHeaders().add("Connection", "close");
-            exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
-            exchange.getResponseBody().write(body.getBytes(UTF_8));
+            boolean isDenied = requestHeaders.size() <= deniedRequestCount;
+            String content = isDenied ? formatError("AccessDenied") : body;
+            exchange.sendResponseHeaders(
+                isDenied ? 403 : status, content.isEmpty() ? -1 : content.length());
+            exchange.getResponseBody().write(content.getBytes(UTF_8));
           }
         });
     server.start();
@@ -150,6 +157,20 @@ class S3RepliesTest {
       throws IOException {
     startServer(status, formatError(code));
     assertEveryOperationFails(expected);
+  }
+
+  /** MinIO denies a write if a concurrent delete removes its directory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeIsRepeatedAfterAccessDenied(boolean isMultipart) throws IOException {
+    startServer(200, "<Result><ETag>2</ETag></Result>", "ETag", "\"2\"");
+    deniedRequestCount = 3;
+    if (isMultipart) {
+      store.completeUpload("key", "id", List.of("1"));
+    } else {
+      store.put("key", CONTENT, WriteCondition.IF_ABSENT);
+    }
+    assertThat(requestHeaders).hasSize(4);
   }
 
   @Test

@@ -2,8 +2,10 @@ package io.roost.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -34,6 +36,30 @@ class StoreCheckerTest {
         .containsExactly(
             new StoreChecker.Result("If-None-Match is atomic", "2 of 8 writers won round 1"),
             new StoreChecker.Result("If-Match is atomic", "2 of 8 writers won round 1"));
+  }
+
+  /** On MinIO, a delete that empties a directory can fail a concurrent PUT in it. */
+  @Test
+  void concurrentDeletesNeverEmptyTheirDirectory() {
+    Set<String> keys = new HashSet<>();
+    var emptyingDeleteCount = new AtomicInteger();
+    ObjectStore store =
+        new InterceptingObjectStore(new InMemoryObjectStore()) {
+          @Override
+          protected synchronized <T> T intercept(
+              Operation operation, String key, Supplier<T> request) {
+            if (key.contains("/deleted/") && operation == Operation.PUT) {
+              keys.add(key);
+            } else if (operation == Operation.DELETE && keys.remove(key) && keys.isEmpty()) {
+              emptyingDeleteCount.incrementAndGet();
+            }
+            return request.get();
+          }
+        };
+
+    assertThat(new StoreChecker(store, 2, 1).runChecks())
+        .allMatch(result -> result.violation() == null);
+    assertThat(emptyingDeleteCount).as("only the final clean-up empties it").hasValue(1);
   }
 
   @Test
