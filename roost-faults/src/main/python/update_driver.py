@@ -34,6 +34,8 @@ class CallState:
     fault: str
     start_versions: list[int] = field(default_factory=list)
     """The `start_version` parameter of each attempt."""
+    load_id: str | None = None
+    """The `load_id` parameter of the attempts, which the client may have generated."""
     sent_cancellation: bool = False
     sent_time: float | None = None
     """When the client first read the input or sent a request, except an addition's read."""
@@ -57,15 +59,12 @@ def send_with_fault(transport: httpx.HTTPTransport, request: httpx.Request) -> h
     if request.method == "GET":
         if request.url.params.get("mode") != "add":
             call.record_sent_time()
-        if request.url.params.get("mode") == "remove":
-            # The test checks the default start of removals and needs their load ids. A writer
-            # allows both to a client of 0.6.0, which lacks this parameter.
-            request.url = request.url.copy_remove_param("mode")
         return send_request(transport, request)
     if "/loads/" in request.url.path:
         call.sent_cancellation = True
         return send_request(transport, request)
     call.record_sent_time()
+    call.load_id = request.url.params["load_id"]
     call.start_versions.append(int(request.url.params.get("start_version", NO_VERSION)))
     if len(call.start_versions) > 1 or call.fault not in ("LOST_RESPONSE", "LATE_REQUEST"):
         return send_request(transport, request)
@@ -85,7 +84,7 @@ def iterate_ids(ids: list[int], call: CallState) -> Iterator[int]:
 def send_update(client: Client, update: dict[str, Any], call: CallState) -> SegmentVersion:
     segment, target_version = update["segment"], update["targetVersion"]
     options = LoadOptions(
-        load_id=update["loadId"],
+        load_id=update["loadId"] if update["sendsLoadId"] else None,
         base=None if update["baseVersion"] == NO_VERSION else update["baseVersion"],
         start_version=None if update["startVersion"] == NO_VERSION else update["startVersion"],
         allow_removals=update["allowsRemovals"] or None,
@@ -115,6 +114,7 @@ def run_call(client: Client, request: dict[str, Any]) -> None:
     except Exception as error:
         reply.update(code="malformed", message=repr(error))
     end_time = time.monotonic()
+    reply["loadId"] = call.load_id
     reply["sentCancellation"] = call.sent_cancellation
     reply["microsSinceSent"] = int((end_time - (call.sent_time or end_time)) * 1e6)
     with output_lock:

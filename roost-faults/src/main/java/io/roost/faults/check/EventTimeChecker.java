@@ -1,5 +1,7 @@
 package io.roost.faults.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.faults.check.Coverage.Case;
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Exchange;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a segment with event time. The history says which loads a version holds, and only their
@@ -29,10 +32,16 @@ final class EventTimeChecker {
 
   private final String segment;
   private final Set<Long> undatedIds;
-  private final Map<Long, Set<Long>> operandIdsByVersion;
+
+  /** The checker of the segment that this one's freezes read, or null for that segment. */
+  private final @Nullable EventTimeChecker operand;
+
+  private final RetentionChecker retention;
   private final Coverage coverage;
   private final Report report;
   private final Map<Long, Set<Long>> idsByVersion = new HashMap<>();
+  private final SegmentHistory timeline = new SegmentHistory();
+  private final Map<String, Long> firstCallMicrosByName = new HashMap<>();
   private final Map<Long, Long> operandVersions = new HashMap<>();
   private final Map<Long, List<String>> loadNamesByVersion = new TreeMap<>();
   private final Set<Event.IdEntry> expectedEntries = new HashSet<>();
@@ -40,27 +49,33 @@ final class EventTimeChecker {
   private EventTimeChecker(
       String segment,
       Set<Long> undatedIds,
-      Map<Long, Set<Long>> operandIdsByVersion,
+      @Nullable EventTimeChecker operand,
+      RetentionChecker retention,
       Coverage coverage,
       Report report) {
     this.segment = segment;
     this.undatedIds = undatedIds;
-    this.operandIdsByVersion = operandIdsByVersion;
+    this.operand = operand;
+    this.retention = retention;
     idsByVersion.put(1L, undatedIds);
+    timeline.appendVersion(null, 0);
+    timeline.addAcknowledgement(1, -1); // It precedes all calls.
     this.coverage = coverage;
     this.report = report;
   }
 
-  static void checkSegments(Trace trace, FaultTimeline faults, Coverage coverage, Report report)
+  static void checkSegments(
+      Trace trace,
+      FaultTimeline faults,
+      RetentionChecker retention,
+      Coverage coverage,
+      Report report)
       throws IOException {
-    var operand = new EventTimeChecker(TimedLoad.SEGMENT, Set.of(), Map.of(), coverage, report);
+    var operand =
+        new EventTimeChecker(TimedLoad.SEGMENT, Set.of(), null, retention, coverage, report);
     operand.checkSegment(trace, faults);
     new EventTimeChecker(
-            TimedLoad.ADOPTED_SEGMENT,
-            TimedLoad.UNDATED_IDS,
-            operand.idsByVersion,
-            coverage,
-            report)
+            TimedLoad.ADOPTED_SEGMENT, TimedLoad.UNDATED_IDS, operand, retention, coverage, report)
         .checkSegment(trace, faults);
   }
 
@@ -78,7 +93,14 @@ final class EventTimeChecker {
           loadNamesByVersion.put(version.version(), version.loadNames());
           operandVersions.put(version.version(), version.operandVersion());
         });
+    calls.forEach(call ->
+        firstCallMicrosByName.merge(call.load().name(), call.exchange().startMicros(), Math::min));
     computeVersions(calls);
+    calls.stream()
+        .map(Event.TimedCall::exchange)
+        .filter(exchange -> exchange.getOutcome() == Outcome.SUCCESS)
+        .forEach(exchange ->
+            timeline.addAcknowledgement(exchange.response().value(), exchange.endMicros()));
     calls.forEach(call -> checkCall(call, faults));
     Set<String> acknowledgedNames = new HashSet<>();
     calls.stream()
@@ -113,6 +135,11 @@ final class EventTimeChecker {
     return idsByVersion.containsKey(version);
   }
 
+  /** The adopted segment has cases of its own, and cannot stand in for the plain one. */
+  private void countPlainCase(Case reached, boolean condition) {
+    coverage.countCase(reached, condition && segment.equals(TimedLoad.SEGMENT));
+  }
+
   private void computeVersions(List<Event.TimedCall> calls) {
     Map<String, TimedLoad> loadByName = new HashMap<>();
     calls.forEach(call -> loadByName.put(call.load().name(), call.load()));
@@ -128,7 +155,7 @@ final class EventTimeChecker {
         }
         addExpectedEntries(version, load);
         boolean isRepeat = !committedNames.add(name);
-        coverage.countCase(Case.TIMED_REPEAT, isRepeat);
+        countPlainCase(Case.TIMED_REPEAT, isRepeat);
         if (isRepeat && load.kind() == TimedLoad.Kind.FREEZE) {
           report.addViolation(Promise.P16, "a freeze was evaluated twice", load);
         }
@@ -140,13 +167,16 @@ final class EventTimeChecker {
                   change.id(),
                   change,
                   (old, next) -> PRECEDENCE.compare(old, next) > 0 ? old : next);
-          coverage.countCase(
-              load.kind().isReplacement() ? Case.LATE_EXPORT : Case.SUPERSEDED_EVENT,
-              !isRepeat
-                  && !undatedIds.contains(change.id())
-                  && winner.epochSecond() > change.epochSecond());
+          countPlainCase(
+              load.kind() == TimedLoad.Kind.EXPORT ? Case.LATE_EXPORT : Case.SUPERSEDED_EVENT,
+              !isRepeat && winner.epochSecond() > change.epochSecond());
         }
       }
+      timeline.appendVersion(
+          null,
+          names.stream()
+              .mapToLong(name -> requireNonNull(firstCallMicrosByName.get(name)))
+              .reduce(timeline.getStartMicros(version - 1), Math::max));
       idsByVersion.put(
           version,
           winnerById.values().stream()
@@ -160,7 +190,7 @@ final class EventTimeChecker {
     if (load.kind() != TimedLoad.Kind.FREEZE) {
       return load.changes();
     }
-    Set<Long> ids = operandIdsByVersion.get(operandVersions.get(version));
+    Set<Long> ids = requireNonNull(operand).idsByVersion.get(operandVersions.get(version));
     if (ids == null) {
       report.addViolation(Promise.P16, "a freeze read an unknown version", load);
       return List.of();
@@ -206,17 +236,25 @@ final class EventTimeChecker {
           .contains(call.load().name())) {
         report.addViolation(Promise.P16, "acknowledged version lacks its load", call);
       }
-    } else if (exchange.isDefinite()
-        && !faults.explainsCorruption(exchange)
-        && !hasExpiredOperand(call)) {
+    } else if (call.load().kind() == TimedLoad.Kind.FREEZE
+        && exchange.getOutcome() == Outcome.VERSION_EXPIRED) {
+      checkOperandExpiry(call);
+    } else if (exchange.isDefinite() && !faults.explainsCorruption(exchange)) {
       report.addViolation(Promise.ERROR_CODES, "load with an event time failed", call);
     }
   }
 
-  /** A jump of the store's clock may end the retention of the version that a freeze reads. */
-  private static boolean hasExpiredOperand(Event.TimedCall call) {
-    return call.load().kind() == TimedLoad.Kind.FREEZE
-        && call.exchange().getOutcome() == Outcome.VERSION_EXPIRED;
+  /** A repeat may return the error of the first call, so it may have read a version that old. */
+  private void checkOperandExpiry(Event.TimedCall call) {
+    SegmentHistory history = requireNonNull(operand).timeline;
+    long oldestVersion =
+        history.findAcknowledgedVersion(
+            requireNonNull(firstCallMicrosByName.get(call.load().name())));
+    retention.checkMissingObject(
+        "version_expired of a freeze",
+        history.getStartMicros(oldestVersion + 1),
+        call.exchange().endMicros(),
+        call);
   }
 
   private void checkRead(Event.UpdateRead read) {
@@ -235,7 +273,7 @@ final class EventTimeChecker {
       return;
     }
     checkRead(read);
-    coverage.countCase(Case.LATEST_CHECK, true);
+    countPlainCase(Case.LATEST_CHECK, true);
     calls.stream()
         .map(Event.TimedCall::exchange)
         .filter(call ->

@@ -38,6 +38,9 @@ final class PublishChecker {
     attempts.forEach(
         attempt -> firstAttemptMicros.merge(attempt.load(), attempt.startMicros(), Math::min));
     attempts.forEach(this::checkAttempt);
+    attempts.stream()
+        .filter(Event.Attempt::needsStartVersion)
+        .forEach(attempt -> checkStartRefusal(attempt, attempts));
 
     List<Event.Load> loads = attempts.stream().map(Event.Attempt::load).distinct().toList();
     Map<VersionKey, Long> loadCountByBase =
@@ -67,6 +70,9 @@ final class PublishChecker {
     Event.Load load = attempt.load();
     Outcome outcome = attempt.response().outcome();
     Query query = load.query();
+    if (outcome == Outcome.PRECONDITION_REQUIRED && attempt.needsStartVersion()) {
+      return; // checkStartRefusal checks it.
+    }
     if (query != null
         && query.hasMixedPins()
         && !outcome.isRefusal()
@@ -103,6 +109,57 @@ final class PublishChecker {
       }
       default -> {}
     }
+  }
+
+  /** Applies the rule of {@link StartRefusalChecker} to a query load with a default start. */
+  private void checkStartRefusal(Event.Attempt attempt, List<Event.Attempt> attempts) {
+    Event.Load load = attempt.load();
+    List<Event.Attempt> earlier =
+        attempts.stream()
+            .filter(other ->
+                other.load().segmentIndex() == load.segmentIndex()
+                    && other.startMicros() <= attempt.endMicros())
+            .toList();
+    Outcome outcome = attempt.response().outcome();
+    long firstMicros = firstAttemptMicros.getOrDefault(load, attempt.startMicros());
+    if (outcome == Outcome.PRECONDITION_REQUIRED) {
+      // A record that was lost or cannot be read counts as an addition.
+      boolean canHaveAddition =
+          earlier.stream()
+                  .map(Event.Attempt::load)
+                  .anyMatch(other ->
+                      other.kind() == Event.LoadKind.ADD && !stored.findVersions(other).isEmpty())
+              || faults.overlapsPointerDamage(load.segmentIndex(), 0, attempt.endMicros())
+              || faults.overlapsInjection(
+                  Event.Effect.CORRUPTION,
+                  Trace.ANY_READER,
+                  attempt.startMicros(),
+                  attempt.endMicros());
+      if (!canHaveAddition
+          || earlier.stream()
+              .anyMatch(other ->
+                  other.load().equals(load) && isAcknowledgedBy(other, attempt.startMicros()))) {
+        report.addViolation(
+            Promise.ERROR_CODES, "precondition_required without its cause", attempt);
+      }
+      return;
+    }
+    SegmentHistory history = histories.get(load.segmentIndex());
+    if (StartRefusalChecker.STARTED_OUTCOMES.contains(outcome)
+        && earlier.stream()
+            .anyMatch(other -> other.load().canRebase() && isAcknowledgedBy(other, firstMicros))
+        && earlier.stream()
+            .allMatch(other -> !other.load().equals(load) || other.needsStartVersion())
+        && history
+            .findCurrentVersions(firstMicros, attempt.endMicros())
+            .allMatch(version -> history.getContent(version) != null)) {
+      report.addViolation(
+          Promise.P11, "a load that needs a start version was not refused", attempt);
+    }
+  }
+
+  private static boolean isAcknowledgedBy(Event.Attempt attempt, long timeMicros) {
+    return attempt.response().outcome() == Outcome.SUCCESS && attempt.endMicros() <= timeMicros;
   }
 
   private void checkAcknowledgement(Event.Attempt attempt) {

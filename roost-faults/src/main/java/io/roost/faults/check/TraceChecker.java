@@ -43,8 +43,8 @@ public final class TraceChecker {
     var publishChecker = new PublishChecker(stored, faults, report);
     publishChecker.checkAttempts(attempts);
     publishChecker.checkPointerReads(trace.readEvents(Event.PointerRead.class));
-    checkWrites(trace, histories, faults);
     var retentionChecker = new RetentionChecker(trace, report);
+    checkWrites(trace, histories, faults, retentionChecker);
     trace
         .readEvents(Event.Listing.class)
         .forEach(listing -> retentionChecker.checkListing(listing, histories));
@@ -70,13 +70,14 @@ public final class TraceChecker {
     fleetChecker.reportResults(report);
   }
 
-  private void checkWrites(Trace trace, List<SegmentHistory> histories, FaultTimeline faults)
+  private void checkWrites(
+      Trace trace, List<SegmentHistory> histories, FaultTimeline faults, RetentionChecker retention)
       throws IOException {
     var coverage = new Coverage();
     Map<String, UpdateHistory> updateHistories =
         UpdateChecker.checkUpdates(trace, faults, coverage, report);
     new BackupChecker(histories, updateHistories, faults, coverage, report).checkBackups(trace);
-    EventTimeChecker.checkSegments(trace, faults, coverage, report);
+    EventTimeChecker.checkSegments(trace, faults, retention, coverage, report);
     // Not every scenario has this workload.
     if (!updateHistories.isEmpty()) {
       UpdateChecker.reportMeasurements(trace, report);

@@ -112,6 +112,7 @@ final class UpdateChecker {
       }
     }
     record.reads().forEach(this::checkRead);
+    new StartRefusalChecker(history, faults, coverage, report).checkUpdates(record);
     for (long version = 1; version <= timeline.getLatestVersion(); version++) {
       for (Update update : history.getUpdates(version)) {
         checkCommit(requireNonNull(record.loadById().get(update.loadId())), version);

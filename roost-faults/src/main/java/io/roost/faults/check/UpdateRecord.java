@@ -22,6 +22,7 @@ record UpdateRecord(
     Map<String, LoadRecord> loadById,
     List<Event.UpdateVersion> versions,
     List<Event.UpdateRead> reads,
+    List<Event.StartRefusal> startRefusals,
     List<Event.PolicyCall> policyCalls,
     List<Event.PolicyRead> policyReads,
     Map<String, List<Event.ForwardedCopy>> copiesByRequestId) {
@@ -35,6 +36,8 @@ record UpdateRecord(
                 .toList(),
             Event.UpdateVersion::segment);
     var reads = groupEvents(trace.readEvents(Event.UpdateRead.class), Event.UpdateRead::segment);
+    var startRefusals =
+        groupEvents(trace.readEvents(Event.StartRefusal.class), call -> call.update().segment());
     var policyCalls =
         groupEvents(trace.readEvents(Event.PolicyCall.class), call -> call.change().segment());
     var policyReads =
@@ -55,6 +58,7 @@ record UpdateRecord(
                       calls, copiesByRequestId, cancellations.getOrDefault(segment, List.of())),
                   versions.getOrDefault(segment, List.of()),
                   reads.getOrDefault(segment, List.of()),
+                  startRefusals.getOrDefault(segment, List.of()),
                   policyCalls.getOrDefault(segment, List.of()),
                   policyReads.getOrDefault(segment, List.of()),
                   copiesByRequestId));

@@ -3,6 +3,7 @@ package io.roost.faults.load;
 import io.roost.devstore.cluster.ManagedProcess;
 import io.roost.faults.model.SeededContent;
 import io.roost.faults.trace.Event;
+import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.Response;
 import io.roost.faults.trace.TraceWriter;
 import io.roost.storage.publish.LoadOptions;
@@ -14,9 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /** Makes single publish attempts through a writer service, the command line or the library. */
@@ -28,6 +32,11 @@ public final class Publishers {
 
   /** Each command starts a JVM, so only one loads a file at a time. It owns the input file. */
   private final Semaphore commandPermit = new Semaphore(1);
+
+  /** The loads that got {@code precondition_required}, whose later attempts name a start. */
+  private final Set<String> refusedLoadIds = ConcurrentHashMap.newKeySet();
+
+  private final Map<String, Long> startVersionByLoadId = new ConcurrentHashMap<>();
 
   public Publishers(
       Commands commands, List<ManagedProcess> writers, Publisher library, TraceWriter trace) {
@@ -59,7 +68,27 @@ public final class Publishers {
   private Response attemptCommand(Event.Load load, SplittableRandom random) {
     Duration killDelay =
         random.nextBoolean() ? Duration.ofMillis(random.nextInt(800, 4000)) : Commands.TIMEOUT;
-    return recordAttempt(load, "command", () -> runCommand(load, killDelay));
+    if (!refusedLoadIds.contains(load.loadId())) {
+      Response response =
+          recordAttempt(load, Event.Attempt.COMMAND, () -> runCommand(load, List.of(), killDelay));
+      if (response.outcome() != Outcome.PRECONDITION_REQUIRED) {
+        return response;
+      }
+      refusedLoadIds.add(load.loadId());
+    }
+    return recordAttempt(
+        load,
+        Event.Attempt.COMMAND_WITH_START,
+        () -> runCommand(load, List.of("--start-version=" + resolveStartVersion(load)), killDelay));
+  }
+
+  /** Returns one version for all repeats of {@code load}. Only they may record it in the store. */
+  private long resolveStartVersion(Event.Load load) {
+    return startVersionByLoadId.computeIfAbsent(
+        load.loadId(),
+        _ ->
+            Objects.requireNonNull(
+                library.startLoad(load.findSegment().name(), LoadOptions.DEFAULT).startVersion()));
   }
 
   private Response recordAttempt(Event.Load load, String publisher, Callable<Response> request) {
@@ -111,7 +140,7 @@ public final class Publishers {
         .toString();
   }
 
-  private Response runCommand(Event.Load load, Duration killDelay)
+  private Response runCommand(Event.Load load, List<String> options, Duration killDelay)
       throws IOException, InterruptedException {
     String name = load.findSegment().name();
     List<String> arguments =
@@ -135,10 +164,9 @@ public final class Publishers {
     if (load.baseVersion() != Event.Load.UNNAMED_BASE) {
       arguments.add("--base=" + load.baseVersion());
     } else if (load.kind() == Event.LoadKind.QUERY) {
-      // Every attempt gets the start that the first one has recorded.
-      LoadOptions started = library.startLoad(name, LoadOptions.DEFAULT.withLoadId(load.loadId()));
-      arguments.addAll(List.of("--allow-removals", "--start-version=" + started.startVersion()));
+      arguments.add("--allow-removals");
     }
+    arguments.addAll(options);
     return commands.runCommand(arguments, killDelay);
   }
 }

@@ -49,7 +49,19 @@ public sealed interface Event {
 
   /** One request to publish a load. */
   record Attempt(Load load, String publisher, long startMicros, long endMicros, Response response)
-      implements Event {}
+      implements Event {
+    public static final String COMMAND = "command";
+
+    /** The repeat of a command that was refused for lack of a start version. */
+    public static final String COMMAND_WITH_START = "command-with-start";
+
+    /** Returns whether a segment that has had an addition must refuse this as a first attempt. */
+    public boolean needsStartVersion() {
+      return load.kind() == LoadKind.QUERY
+          && load.baseVersion() == Load.UNNAMED_BASE
+          && publisher.equals(COMMAND);
+    }
+  }
 
   /**
    * A version in a segment's stored history at the end of the run.
@@ -95,6 +107,12 @@ public sealed interface Event {
           && !(update.kind() == LoadKind.ADD && update.sendsLoadId());
     }
   }
+
+  /**
+   * A call of Python or {@code publish-all} that got {@code precondition_required}. It fixes no
+   * start version, and so is no {@link UpdateCall} of its load.
+   */
+  record StartRefusal(Update update, Exchange exchange) implements Event {}
 
   /** A request to settle a load. A success has the version that the load has won. */
   record Cancellation(String segment, String loadId, Exchange exchange) implements Event {}

@@ -25,6 +25,9 @@ public record Update(
     long startVersion) {
   public static final long NO_VERSION = -1;
 
+  /** Precedes the start version in a load id that the Python client has generated. */
+  private static final String GENERATED_ID_INFIX = ".start-";
+
   public static Update create(
       String segment, String loadId, Event.LoadKind kind, Set<Long> ids, long targetVersion) {
     return new Update(
@@ -73,6 +76,24 @@ public record Update(
         allowsRemovals,
         baseVersion,
         startVersion);
+  }
+
+  /** Returns this load under the id that its client has generated. */
+  public Update withLoadId(String id) {
+    return new Update(
+        segment, id, true, kind, ids, targetVersion, allowsRemovals, baseVersion, startVersion);
+  }
+
+  /** Returns whether only a default start version keeps this load from undoing an addition. */
+  public boolean removesFromDefaultStart() {
+    return findStartVersion().isEmpty()
+        && kind != Event.LoadKind.ADD
+        && (allowsRemovals || !replacesContent());
+  }
+
+  /** Returns whether a segment that has had an addition must refuse this load's first call. */
+  public boolean needsStartVersion() {
+    return removesFromDefaultStart() && sendsLoadId && !loadId.contains(GENERATED_ID_INFIX);
   }
 
   /** Returns the version that the caller names as the base or the start. */

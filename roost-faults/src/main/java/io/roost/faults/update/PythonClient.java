@@ -101,7 +101,8 @@ public final class PythonClient implements Closeable {
     return command;
   }
 
-  Event.UpdateCall sendUpdate(Update update, CallFault fault)
+  /** The result has the generated load id if {@code requested} sends none. */
+  Event.UpdateCall sendUpdate(Update requested, CallFault fault)
       throws IOException, InterruptedException {
     long callId = callCount.incrementAndGet();
     BlockingQueue<JsonNode> replies = new ArrayBlockingQueue<>(1);
@@ -110,16 +111,20 @@ public final class PythonClient implements Closeable {
     Writer input = process.outputWriter(StandardCharsets.UTF_8);
     input.write(
         JsonMapper.shared()
-                .writeValueAsString(Map.of("callId", callId, "update", update, "fault", fault))
+                .writeValueAsString(Map.of("callId", callId, "update", requested, "fault", fault))
             + "\n");
     input.flush();
     JsonNode reply = replies.poll(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (reply == null) {
       throw new IOException(
           "The Python client did not finish %s in %d s. See %s"
-              .formatted(update, REPLY_TIMEOUT_SECONDS, logFile));
+              .formatted(requested, REPLY_TIMEOUT_SECONDS, logFile));
     }
     long endMicros = trace.getTimeMicros();
+    Update update =
+        requested.sendsLoadId() || !reply.hasNonNull("loadId")
+            ? requested
+            : requested.withLoadId(reply.required("loadId").asString());
     if (reply.required("sentCancellation").booleanValue()) {
       // The call's own result says what the client learned from it.
       var unknown = Response.ofError(Outcome.OUTCOME_UNKNOWN, 0, "");

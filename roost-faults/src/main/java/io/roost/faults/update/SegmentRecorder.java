@@ -121,7 +121,7 @@ final class SegmentRecorder {
         new Event.UpdateVersion(
             segment,
             entry.required("version").longValue(),
-            entry.required("load_id").asString(),
+            UpdateClients.parseLoadId(entry),
             entry.required("combined_load_ids").valueStream().map(JsonNode::asString).toList()));
   }
 

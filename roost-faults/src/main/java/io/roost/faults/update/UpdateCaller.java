@@ -34,6 +34,11 @@ final class UpdateCaller {
     Exchange finishCall(Duration timeout);
   }
 
+  /** A client that selects a default start version. */
+  private interface Client {
+    Event.UpdateCall sendUpdate(Update update) throws IOException, InterruptedException;
+  }
+
   static final List<Long> SHARED_IDS = List.of(0L, 1L, 1L << 31, (1L << 32) - 1);
 
   /** Shorter than most pauses of a writer. */
@@ -101,10 +106,14 @@ final class UpdateCaller {
 
   void callAnyPublisher(Update update) throws IOException, InterruptedException {
     if (random.nextInt(3) == 0) {
-      recordCall(clients.runPublishAll(update.allowsRemovals() ? addStartVersion(update) : update));
+      callPublishAll(update);
     } else {
       callAnyClient(update);
     }
+  }
+
+  void callPublishAll(Update update) throws IOException, InterruptedException {
+    callClient(update, clients::runPublishAll);
   }
 
   /** Uses either client. Python repeats a plain request that has no definite result. */
@@ -117,7 +126,27 @@ final class UpdateCaller {
   }
 
   void callPython(Update update, CallFault fault) throws IOException, InterruptedException {
-    recordCall(clients.python().sendUpdate(update, fault));
+    callClient(update, sent -> clients.python().sendUpdate(sent, fault));
+  }
+
+  /** After a refusal, takes either way that its message offers: a start version or no load id. */
+  private void callClient(Update update, Client client) throws IOException, InterruptedException {
+    Event.UpdateCall call = client.sendUpdate(update);
+    if (call.exchange().getOutcome() != Outcome.PRECONDITION_REQUIRED
+        || !call.startVersions().isEmpty()) {
+      recordCall(call);
+      return;
+    }
+    clients.trace().writeEvent(new Event.StartRefusal(update, call.exchange()));
+    if (random.nextBoolean()) {
+      recordCall(client.sendUpdate(update.withoutLoadId()));
+      return;
+    }
+    Event.UpdateCall repeat = client.sendUpdate(addStartVersion(update));
+    recordCall(repeat);
+    if (repeat.exchange().getOutcome() == Outcome.SUCCESS) {
+      repeatableUpdates.add(update); // The store has its start version now.
+    }
   }
 
   Exchange callWriter(Update update, int writerIndex, Duration timeout)
@@ -166,6 +195,9 @@ final class UpdateCaller {
     Update update = call.update();
     call.findStartVersion()
         .ifPresent(version -> startVersionByLoadId.putIfAbsent(update.loadId(), version));
+    if (!update.sendsLoadId()) {
+      return; // Its repeat would be another load.
+    }
     if (update.kind() == ADD) {
       repeatableUpdates.add(update);
     } else if (call.exchange().getOutcome() == Outcome.SUCCESS

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,6 +31,8 @@ public record UpdateClients(
     TraceWriter trace) {
   /** Longer than most publishes that follow the balancer's timeout. */
   private static final Duration BALANCER_TIMEOUT = Duration.ofSeconds(12);
+
+  private static final Pattern SOURCE_WITHOUT_ID = Pattern.compile("/without-id\\.([^.]+)\\.");
 
   private static final int MAX_CONNECT_COUNT = 200;
   private static final Duration CONNECT_INTERVAL = Duration.ofMillis(100);
@@ -57,18 +61,26 @@ public record UpdateClients(
         .readResponse(BALANCER_TIMEOUT);
   }
 
-  /** Publishes a replacement or an addition. Only one that allows removals names its start. */
+  /** Publishes a replacement or an addition. Only one that allows removals may name a start. */
   Event.UpdateCall runPublishAll(Update update) throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory(commands.scratchDirectory(), "export-");
+    Path directory =
+        Files.createTempDirectory(
+            commands.scratchDirectory(),
+            update.sendsLoadId() ? "export-" : "without-id." + update.loadId() + ".");
     Files.writeString(directory.resolve(update.segment() + ".txt"), formatIds(update));
     List<String> arguments =
-        new ArrayList<>(
-            List.of("publish-all", directory.toString(), "--json", "--load-id=" + update.loadId()));
+        new ArrayList<>(List.of("publish-all", directory.toString(), "--json"));
+    if (update.sendsLoadId()) {
+      arguments.add("--load-id=" + update.loadId());
+    }
     if (update.kind() == Event.LoadKind.ADD) {
       arguments.add("--add");
     }
     if (update.allowsRemovals()) {
-      arguments.add("--allow-removals=" + update.segment() + "@" + update.startVersion());
+      arguments.add(
+          "--allow-removals="
+              + update.segment()
+              + update.findStartVersion().map(version -> "@" + version).orElse(""));
     }
     long startMicros = trace.getTimeMicros();
     Response response = commands.runCommand(arguments, Commands.TIMEOUT);
@@ -78,6 +90,12 @@ public record UpdateClients(
         List.of(),
         endMicros,
         new Exchange(Exchange.PUBLISH_ALL, startMicros, endMicros, response));
+  }
+
+  /** Returns the trace's id of a history entry's load, which may have sent none to publish-all. */
+  static String parseLoadId(JsonNode entry) {
+    Matcher source = SOURCE_WITHOUT_ID.matcher(entry.required("source").asString(""));
+    return source.find() ? source.group(1) : entry.required("load_id").asString();
   }
 
   static String formatIds(Update update) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 public final class UpdateLoad {
   /** One for each directed sequence of {@link UpdateSequences}. */
   public static final List<String> UPDATE_SEGMENTS =
-      IntStream.range(0, 9).mapToObj(index -> "updates-" + index).toList();
+      IntStream.range(0, 10).mapToObj(index -> "updates-" + index).toList();
 
   private static final String POLICY_SEGMENT = "policies";
 

@@ -75,7 +75,8 @@ final class UpdateSequences {
         this::repeatAfterRollback,
         this::repeatOldAdditions,
         this::deleteAndRecreate,
-        this::repeatAfterLateRollback);
+        this::repeatAfterLateRollback,
+        this::omitStartVersions);
   }
 
   /** Abandons a request at a writer that does not respond, and adds its ids through the other. */
@@ -127,10 +128,24 @@ final class UpdateSequences {
     caller.callAnyClient(caller.createUpdate(REPLACE));
   }
 
+  /** After an addition, these need a start version if they have a load id, and else none. */
+  private void omitStartVersions() throws IOException, InterruptedException {
+    caller.callAnyClient(caller.createUpdate(REPLACE)); // The segment may be deleted.
+    caller.callAnyClient(caller.createUpdate(ADD));
+    for (LoadKind kind : List.of(REMOVE, ROLLBACK)) {
+      caller.callPython(caller.createUpdate(kind), CallFault.NONE);
+      caller.callPython(caller.createUpdate(kind).withoutLoadId(), CallFault.NONE);
+    }
+    caller.callPublishAll(caller.createUpdate(REPLACE).withAllowRemovals());
+    caller.callPublishAll(caller.createUpdate(REPLACE).withAllowRemovals().withoutLoadId());
+  }
+
+  /** The default start is under test, which a load that removes ids has only without a load id. */
   private void addDuringCall(Update update, CallFault fault)
       throws IOException, InterruptedException {
+    Update sent = update.needsStartVersion() ? update.withoutLoadId() : update;
     try (var call = new TaskGroup()) {
-      call.startTask(update.loadId(), () -> caller.callPython(update, fault));
+      call.startTask(update.loadId(), () -> caller.callPython(sent, fault));
       Thread.sleep(300);
       caller.callWriter(
           update.kind() == REMOVE

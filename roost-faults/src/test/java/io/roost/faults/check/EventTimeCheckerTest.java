@@ -1,5 +1,7 @@
 package io.roost.faults.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.roost.faults.trace.Event;
 import io.roost.faults.trace.Outcome;
 import io.roost.faults.trace.TimedLoad;
@@ -10,9 +12,19 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Version 2 adds id 7 at second 20, and is acknowledged at 1,100 ms. */
 class EventTimeCheckerTest extends UpdateTraceFixture {
+  private static final TimedLoad FREEZE =
+      new TimedLoad(
+          TimedLoad.ADOPTED_SEGMENT,
+          "freeze",
+          TimedLoad.Kind.FREEZE,
+          List.of(new Change(0, false, 1), new Change(7, false, 1)));
+
   @BeforeEach
   void addId() {
     publishChange(2, new Change(7, true, 20));
@@ -89,24 +101,63 @@ class EventTimeCheckerTest extends UpdateTraceFixture {
     assertViolation("P16 a freeze was evaluated twice");
   }
 
+  /** The first call of version 3, which replaces the operand, is at 1,500 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "1200, 601400,",
+    "1200, 601399, P10 version_expired of a freeze within 10 minutes",
+    "1601, 999000, P2 version_expired of a freeze for a current version"
+  })
+  void acceptsAnExpiredOperandOnlyAfterItsRetention(
+      long firstCallMillis, long repeatMillis, String expected) throws IOException {
+    publishChange(3, new Change(7, false, 21));
+    writer.writeEvent(
+        new Event.TimedCall(
+            FREEZE, createExchange(WRITER, firstCallMillis, Outcome.DISCONNECTED, 0)));
+    writer.writeEvent(
+        new Event.TimedCall(
+            FREEZE, createExchange(WRITER, repeatMillis, Outcome.VERSION_EXPIRED, 0)));
+    assertViolation(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TimedLoad.SEGMENT, TimedLoad.ADOPTED_SEGMENT})
+  void countsTheCasesOfLateLoadsOnlyOnThePlainSegment(String segment) throws IOException {
+    publishFreeze(2);
+    List<Change> late = List.of(new Change(7, false, 0));
+    var events = new TimedLoad(segment, "events", TimedLoad.Kind.EVENTS, late);
+    publishLoad(3, events);
+    publishLoad(4, events);
+    publishLoad(5, new TimedLoad(segment, "export", TimedLoad.Kind.EXPORT, late));
+    writer.writeEvent(
+        new Event.LatestCheck(0, new Event.UpdateRead(segment, 5, Outcome.SUCCESS, Set.of(7L))));
+
+    String cases =
+        checkTrace()
+            .formatText()
+            .lines()
+            .filter(line -> line.contains("Update cases"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(List.of("SUPERSEDED_EVENT", "LATE_EXPORT", "TIMED_REPEAT", "LATEST_CHECK"))
+        .allMatch(name -> cases.contains(name) == segment.equals(TimedLoad.SEGMENT));
+  }
+
   private void publishFreeze(long version) {
-    var load =
-        new TimedLoad(
-            TimedLoad.ADOPTED_SEGMENT,
-            "freeze",
-            TimedLoad.Kind.FREEZE,
-            List.of(new Change(0, false, 1), new Change(7, false, 1)));
+    publishLoad(version, FREEZE);
+  }
+
+  private void publishLoad(long version, TimedLoad load) {
     writer.writeEvent(
         new Event.TimedCall(load, createExchange(WRITER, 500 * version, Outcome.SUCCESS, version)));
     writer.writeEvent(new Event.TimedVersion(load.segment(), version, List.of(load.name()), 2));
   }
 
   private void publishChange(long version, Change change) {
-    var load =
-        new TimedLoad(TimedLoad.SEGMENT, "load-" + version, TimedLoad.Kind.EVENTS, List.of(change));
-    writer.writeEvent(
-        new Event.TimedCall(load, createExchange(WRITER, 500 * version, Outcome.SUCCESS, version)));
-    writer.writeEvent(new Event.TimedVersion(TimedLoad.SEGMENT, version, List.of(load.name()), 0));
+    publishLoad(
+        version,
+        new TimedLoad(
+            TimedLoad.SEGMENT, "load-" + version, TimedLoad.Kind.EVENTS, List.of(change)));
   }
 
   private static Event.UpdateRead createRead(long version, Set<Long> ids) {

@@ -484,6 +484,33 @@ class TraceCheckerTest {
     assertViolation(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ADD, command, PRECONDITION_REQUIRED,",
+    "ADD, command, SUCCESS, P11",
+    "ADD, command-with-start, SUCCESS,",
+    "ADD, command-with-start, PRECONDITION_REQUIRED, ERROR_CODES",
+    "REPLACE, command, SUCCESS,",
+    "REPLACE, command, PRECONDITION_REQUIRED, ERROR_CODES"
+  })
+  void queryLoadNeedsAStartVersionExactlyAfterAnAddition(
+      Event.LoadKind earlierKind, String publisher, Outcome outcome, Promise expected)
+      throws IOException {
+    var earlier = new Event.Load(0, "third", Event.Load.UNNAMED_BASE, earlierKind, 3, null);
+    writeAttempt(earlier, 3, 20_000, Outcome.SUCCESS);
+    writer.writeEvent(new Event.StoredVersion(0, 3, List.of("third"), Map.of()));
+    Query query = createQuery(Operand.Constraint.PINNED, 2);
+    var load = new Event.Load(0, "query", Event.Load.UNNAMED_BASE, Event.LoadKind.QUERY, 0, query);
+    writer.writeEvent(
+        new Event.Attempt(
+            load, publisher, 30_000_000, 31_000_000, new Response(outcome, List.of(), 4, "")));
+    if (outcome == Outcome.SUCCESS) {
+      writer.writeEvent(
+          new Event.StoredVersion(0, 4, List.of("query"), Map.of(SEGMENT.name(), 2L)));
+    }
+    assertViolation(expected);
+  }
+
   /** Returns the load of version 3. Version 4 is a rollback that is sent at 30,000 ms. */
   private Event.Load writeLoadAndRollback(Event.LoadKind kind, long targetVersion) {
     var load = new Event.Load(0, "third", Event.Load.UNNAMED_BASE, kind, 3, null);

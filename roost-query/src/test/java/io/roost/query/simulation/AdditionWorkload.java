@@ -57,10 +57,10 @@ final class AdditionWorkload {
               LoadOptions.DEFAULT
                   .withLoadId("add-" + id)
                   .withStartVersion(checker.wasDamaged(segment) ? null : startVersion);
-          if (hasRemoval(id) && options.startVersion() == null) {
-            options = publisher.startLoad(segment, options);
-          }
-          PendingUpdate addition = publisher.beginUpdate(segment, options, hasRemoval(id));
+          PendingUpdate addition =
+              hasRemoval(id) && options.startVersion() == null
+                  ? beginRemoval(publisher, segment, options, !sharedIds.contains(id))
+                  : publisher.beginUpdate(segment, options, hasRemoval(id));
           addition.setChange(IdUpdate.of(IdSet.of(id), hasRemoval(id) ? IdSet.of(id - 1) : null));
           ids.put(addition, id);
           return addition;
@@ -85,6 +85,31 @@ final class AdditionWorkload {
           attemptCount.get() == 1 ? "pipelined_batch" : "pipelined_batch_outdated_or_failed");
     }
     ids.forEach((addition, id) -> checkResult(addition, id, sharedIds.contains(id)));
+  }
+
+  /**
+   * Begins a removal with a default start, and repeats it with a start version if it is refused.
+   *
+   * @param isOnlyRun whether no other run of the load id can have recorded a start
+   */
+  private PendingUpdate beginRemoval(
+      Publisher publisher, String segment, LoadOptions options, boolean isOnlyRun) {
+    Consumer<Boolean> refusalCheck = updates.expectStartRefusal(segment, options.loadId());
+    try {
+      PendingUpdate update = publisher.beginUpdate(segment, options, true);
+      if (isOnlyRun) {
+        refusalCheck.accept(false);
+      }
+      return update;
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.PRECONDITION_REQUIRED) {
+        throw failure;
+      }
+      refusalCheck.accept(true);
+      eventCounter.accept("addition_precondition_required");
+      Long startVersion = publisher.startLoad(segment, LoadOptions.DEFAULT).startVersion();
+      return publisher.beginUpdate(segment, options.withStartVersion(startVersion), true);
+    }
   }
 
   /** Such a load also removes the id of the previous load, so it may conflict. */

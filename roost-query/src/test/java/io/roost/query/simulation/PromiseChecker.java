@@ -106,6 +106,10 @@ final class PromiseChecker extends InterceptingObjectStore {
     unreadableKeys.add(key);
   }
 
+  boolean hadUnreadableKey(String segment) {
+    return unreadableKeys.stream().anyMatch(key -> (key + "/").contains("/" + segment + "/"));
+  }
+
   /** After faults and repairs, no version may be unknown and no acknowledged one may be lost. */
   void checkRepairedStore() {
     isRepaired = true;
@@ -355,10 +359,7 @@ final class PromiseChecker extends InterceptingObjectStore {
       if (version == CatalogEntry.createUnknown(segment).version()) {
         // Readers then use the pointer, which checkResolution verifies.
         check(
-            !isRepaired
-                && (timeline.wasDamaged
-                    || unreadableKeys.stream()
-                        .anyMatch(key -> (key + "/").contains("/" + segment + "/"))),
+            !isRepaired && (timeline.wasDamaged || hadUnreadableKey(segment)),
             "P1",
             "the version of " + segment + " is unknown although its pointer was readable");
         return;

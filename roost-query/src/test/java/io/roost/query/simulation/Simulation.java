@@ -36,12 +36,16 @@ import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -56,6 +60,14 @@ import java.util.stream.IntStream;
  */
 final class Simulation {
   private static final long ROUND_MILLIS = 240_000;
+
+  private static final Duration UPDATE_RETENTION = SegmentPolicy.DEFAULT.updateRetention();
+
+  /** From the upload of ids to their due mark. Two wrong clocks can each be a day off. */
+  private static final Duration MIN_DUE_DELAY = UPDATE_RETENTION.minusDays(2);
+
+  /** A collector waits 1% longer than the retention. */
+  private static final Duration MAX_DUE_DELAY = UPDATE_RETENTION.multipliedBy(101).dividedBy(100);
 
   private final Scheduler scheduler = new Scheduler();
   private final ObjectStore store;
@@ -161,22 +173,23 @@ final class Simulation {
             .withLoadId(loadId)
             .withOverridePolicy(random.nextBoolean())
             .withAllowRemovals(!isRollback && ids.length > 0 && loadCount % 4 != 0);
+    Function<LoadOptions, VersionRecord> load =
+        sent ->
+            isRollback
+                ? publisher.rollBackSegment(segment, old.version(), sent)
+                : ids.length == 0
+                    ? publisher.deleteSegment(segment, sent)
+                    : publisher.publishSegment(segment, IdSet.of(ids), sent);
+    boolean dropsAdditions = isRollback || ids.length == 0 || options.allowRemovals();
     long baseVersion = commits.size();
-    long callMillis = scheduler.currentTimeMillis();
-    callMillisByLoadId.put(loadId, callMillis);
+    callMillisByLoadId.put(loadId, scheduler.currentTimeMillis());
     for (int attempt = 0; attempt < 3; attempt++) {
       try {
-        // The default start is under test, which a load that can drop added ids must fix itself.
-        LoadOptions started =
-            publisher
-                .startLoad(segment, options.withAllowRemovals(false))
-                .withAllowRemovals(options.allowRemovals());
         VersionRecord record =
-            isRollback
-                ? publisher.rollBackSegment(segment, old.version(), started)
-                : ids.length == 0
-                    ? publisher.deleteSegment(segment, started)
-                    : publisher.publishSegment(segment, IdSet.of(ids), started);
+            dropsAdditions && attempt == 0
+                ? runRemovingLoad(publisher, segment, options, load)
+                : load.apply(options);
+        long callMillis = callMillisByLoadId.get(loadId);
         checker.checkAcknowledgement(loadId, record);
         // Separate machines order a first load by their wall clocks, which have a resolution of 1
         // ms.
@@ -203,7 +216,11 @@ final class Simulation {
           checker.check(!sharesClock, "P3", loadId + " got a conflict without a competing load");
           countEvent("load_conflict_without_competitor");
         }
-        checker.check(failure.getCode() != ErrorCode.INTERNAL, "errors", failure.getMessage());
+        checker.check(
+            failure.getCode() != ErrorCode.INTERNAL
+                && failure.getCode() != ErrorCode.PRECONDITION_REQUIRED,
+            "errors",
+            failure.getMessage());
         // Only a conflict resolves the unknown outcome of an earlier attempt.
         if (isConflict || attempt == 0) {
           checker.checkFailure(segment, loadId, failure.getCode());
@@ -211,6 +228,41 @@ final class Simulation {
         }
       }
     }
+  }
+
+  /**
+   * Makes the first attempt of a load that can drop added ids. If it is refused, this calls it
+   * again with the default start of a load without a load id, so that this start stays under test.
+   */
+  private VersionRecord runRemovingLoad(
+      Publisher publisher,
+      String segment,
+      LoadOptions options,
+      Function<LoadOptions, VersionRecord> load) {
+    Consumer<Boolean> refusalCheck =
+        checker.getUpdateModel().expectStartRefusal(segment, options.loadId());
+    try {
+      VersionRecord record = load.apply(options);
+      refusalCheck.accept(false);
+      return record;
+    } catch (RoostException failure) {
+      if (failure.getCode() != ErrorCode.PRECONDITION_REQUIRED) {
+        if (failure.getCode() == ErrorCode.CONFLICT || failure instanceof OutcomeUnknownException) {
+          refusalCheck.accept(false);
+        }
+        throw failure;
+      }
+    }
+    refusalCheck.accept(true);
+    countEvent("load_precondition_required");
+    checker.check(
+        checker.getCommits(segment).stream()
+            .noneMatch(commit -> commit.containsLoad(options.loadId())),
+        "P3",
+        options.loadId() + " won but was refused");
+    callMillisByLoadId.put(options.loadId(), scheduler.currentTimeMillis());
+    Long startVersion = publisher.startLoad(segment, LoadOptions.DEFAULT).startVersion();
+    return load.apply(options.withStartVersion(startVersion));
   }
 
   private Runnable createAdditionProcess() {
@@ -384,12 +436,7 @@ final class Simulation {
         .forEach(segment -> repairPointer(checker, segment, checker.selectRepairObject(segment)));
     GarbageCollector collector =
         new GarbageCollector(checker, CollectorOptions.DEFAULT, createEnvironment());
-    repeatAction(
-        5,
-        () -> {
-          scheduler.sleep(Duration.ofHours(2));
-          assertThat(collector.collectGarbage().problems()).isEmpty();
-        });
+    runCollections(collector);
     checker.checkRepairedStore();
     StoreInspector inspector = new StoreInspector(store, createEnvironment());
     StoreInspector.VerificationReport report = inspector.verifySegments(List.of());
@@ -399,16 +446,60 @@ final class Simulation {
         .hasSize(
             (int) inspector.listSegments().stream().filter(entry -> entry.data() != null).count());
     assertThat(store.list(SnapshotReference.PREFIX)).hasSize(1);
-    // Only the marks of update ids that expire later may remain.
-    assertThat(store.list("gc/"))
-        .allMatch(object ->
-            DueMark.parseKey(object.key())
-                .filter(mark -> !mark.hasPassed(store.getStoreTime()))
-                .isPresent());
     assertThat(store.list(AnnouncementHint.PREFIX)).isEmpty();
     if (new MetadataReader(store).readHead().orElseThrow().log().baseSequence() > 0) {
       countEvent("trimmed_log");
     }
+    checkDueMarks();
+    scheduler.sleep(MAX_DUE_DELAY);
+    // A new collector learns only from the marks that ids have expired.
+    runCollections(new GarbageCollector(checker, CollectorOptions.DEFAULT, createEnvironment()));
+    assertThat(store.list("gc/")).isEmpty();
+    assertThat(segments)
+        .allMatch(segment -> !expiresUpdates(segment) || listUpdateIds(segment).isEmpty());
+  }
+
+  private void runCollections(GarbageCollector collector) {
+    repeatAction(
+        5,
+        () -> {
+          scheduler.sleep(Duration.ofHours(2));
+          assertThat(collector.collectGarbage().problems()).isEmpty();
+        });
+  }
+
+  /** Each key in {@code gc/} must be the mark of retained update ids, and those must have one. */
+  private void checkDueMarks() {
+    Set<String> markedSegments = new HashSet<>();
+    for (ObjectSummary object : store.list("gc/")) {
+      DueMark mark = DueMark.parseKey(object.key()).orElseThrow(() -> new AssertionError(object));
+      Instant dueTime = Instant.ofEpochSecond(mark.epochSecond());
+      assertThat(listUpdateIds(mark.segment()))
+          .as("the update ids of %s", mark)
+          .map(ids -> Duration.between(ids.lastModified(), dueTime))
+          .anyMatch(
+              delay -> delay.compareTo(MIN_DUE_DELAY) >= 0 && delay.compareTo(MAX_DUE_DELAY) <= 0);
+      markedSegments.add(mark.segment());
+      countEvent("due_mark");
+    }
+    assertThat(segments)
+        .filteredOn(segment -> expiresUpdates(segment) && !listUpdateIds(segment).isEmpty())
+        .allMatch(markedSegments::contains, "has a due mark");
+  }
+
+  private boolean expiresUpdates(String segment) {
+    return !new MetadataReader(store)
+        .readPointer(segment)
+        .pointer()
+        .policy()
+        .updateRetention()
+        .isZero();
+  }
+
+  private List<ObjectSummary> listUpdateIds(String segment) {
+    return store.list(VersionRecord.PREFIX + segment + "/").stream()
+        .filter(object -> object.key().contains("/updates/"))
+        .toList();
   }
 
   private void runFallibleStep(Runnable step) {

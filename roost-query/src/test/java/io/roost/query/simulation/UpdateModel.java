@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,41 @@ final class UpdateModel {
         .computeIfAbsent(
             loadId, _ -> new AddedId(id, removedId, checker.getCommits(segment).size()))
         .commitCount();
+  }
+
+  /**
+   * Begins a load with a new load id that can drop added ids, and has no start version or base. The
+   * result checks its first attempt, and takes whether that was refused for this lack.
+   */
+  Consumer<Boolean> expectStartRefusal(String segment, String loadId) {
+    List<VersionRecord> commits = checker.getCommits(segment);
+    // Damage can undo any other commit.
+    List<VersionRecord> durable =
+        commits.stream()
+            .filter(commit -> !checker.wasDamaged(segment) || checker.isAcknowledged(commit))
+            .toList();
+    boolean hadAddition = durable.stream().anyMatch(commit -> !listUpdates(commit).isEmpty());
+    long oldestVersion = durable.stream().mapToLong(VersionRecord::version).max().orElse(0);
+    boolean wasDamaged = checker.wasDamaged(segment);
+    return isRefused -> {
+      if (isRefused) {
+        // A record that was lost or cannot be read counts as an addition.
+        checker.check(
+            commits.stream().anyMatch(commit -> !listUpdates(commit).isEmpty())
+                || checker.wasDamaged(segment)
+                || checker.hadUnreadableKey(segment),
+            "errors",
+            loadId + " needed a start version, although " + segment + " has had no addition");
+      } else {
+        checker.check(
+            !hadAddition
+                || checker.wasDamaged(segment) != wasDamaged
+                || commits.stream()
+                    .anyMatch(commit -> commit.version() >= oldestVersion && commit.isDeleted()),
+            "P11",
+            loadId + " got a default start version, although " + segment + " has had an addition");
+      }
+    };
   }
 
   /** Returns whether a rollback has undone {@code version} at any time. */

@@ -1,0 +1,38 @@
+# Six fault checks, restored
+
+**Problem.** Since 0.7.0, a load that can drop added ids and has a load id needs a start version, once its segment has had an addition. The harnesses were made to pass by
+avoiding that refusal. New freezes and due marks loosened three more rules. A review of 932d20be..af2b2c16 listed all six.
+
+**Decision.** A harness sends what a user sends, and the checker demands the refusal exactly where the manual promises it. After a refusal the harness does what the message says.
+
+| Check | At af2b2c16 | Now |
+| --- | --- | --- |
+| The Python driver | Removed `mode=remove` from the client's request | Changes no request. A refused call is repeated with a start version or without its load id, at random. Calls that race with an addition have no load id, so they keep their default start. |
+| `publish-all`, and query loads | Always named a start with `--allow-removals`, and the harness recorded it in the store | Name none at first. A refused `publish-all` is repeated as above, and a query load with a start that only the command records. |
+| The storage simulation | Called `startLoad` first | Calls the load itself. A refused one is repeated with the default start of a load without an id, so the rule on the order of calls still covers every load. |
+| `version_expired` of a freeze | Always accepted | Only 10 minutes, on the store's clock, after the replacement of the oldest version that its first call can have read |
+| Due marks | Any in the future | Each is 88 to 90.9 days after retained ids of its segment, and ids that expire have one. After that time, a new collector must leave `gc/` empty, as 932d20be demanded, and no expired ids. |
+| The four older cases of event time | Counted on both segments, with freezes as exports | Only on the plain segment, which has no freeze |
+
+A refusal is **wrong** if the segment cannot have had an addition, the load cannot drop ids or has a generated id, or the store must know its start.
+It is **missing** if an addition was acknowledged before the load's first call, and the segment existed throughout. `StartRefusalChecker` has both rules.
+A run must reach a refusal and a committed default start, for Python and for `publish-all`. A tenth segment has a sequence for these four cases.
+
+## Planted errors
+
+| Error | At af2b2c16 | Now |
+| --- | --- | --- |
+| `StartSelector` never refuses: 12 simulated seeds | Passed | P11, "got a default start version" |
+| It refuses without an addition | Passed | "needed a start version, although s0 has had no addition" |
+| The collector writes a due mark for every segment | Passed | The mark has no update ids |
+
+`StartRefusalCheckerTest`, `TraceCheckerTest` and `EventTimeCheckerTest` plant errors in traces: each wrong and missing refusal, a freeze that expires 1 ms early
+or for a current version, and late loads on only the adopted segment. No stricter check found a bug of the product.
+
+| Rejected | Why |
+| --- | --- |
+| Send the shipped request, and after a 428 resend it without `mode` | The client's own handling of the refusal would stay untested |
+| Always name the start | That is the weakening: the default start decides whether a removal undoes a later addition |
+| Record a refusal as a call of its load | The first call binds a load's start version, and a refused one has none |
+
+**Not covered.** The fault test no longer sends the request of a 0.6.0 Python client, which gets a default start for any load id.
