@@ -1,5 +1,8 @@
 package io.roost.reader;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import io.roost.reader.fleet.planner.FleetTimeouts;
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.CacheWarmer;
@@ -78,6 +81,12 @@ public final class ReaderServer implements AutoCloseable {
   /** How long a reader that has left the fleet waits for its requests in flight. */
   public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
+  /**
+   * How much of its warm-up a reader may have left when it starts. The planner waits only {@link
+   * FleetTimeouts#WARM_TIMEOUT_TICKS} for a new member, and then sends it traffic.
+   */
+  public static final Duration MAX_WARM_UP_OVERLAP = Duration.ofSeconds(5);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
   private static final int CATALOG_CONNECTIONS = 16;
   private static final int POINTER_CONNECTIONS = 64;
@@ -104,9 +113,23 @@ public final class ReaderServer implements AutoCloseable {
     this(settings, null, stores);
   }
 
-  /** Binds the port and starts to serve. The reader joins the fleet in the background. */
+  /** Starts a reader without a warm-up. */
   public ReaderServer(
       ReaderSettings settings, @Nullable DiskSettings diskSettings, StoreOpener stores) {
+    this(settings, diskSettings, stores, CompletableFuture.allOf());
+  }
+
+  /**
+   * Binds the port. In the background, the reader loads the catalog, joins the fleet and loads its
+   * share.
+   *
+   * @param warmUp until it ends, the reader refuses queries and is neither warm nor ready
+   */
+  public ReaderServer(
+      ReaderSettings settings,
+      @Nullable DiskSettings diskSettings,
+      StoreOpener stores,
+      Future<?> warmUp) {
     try {
       InetSocketAddress address = settings.resolveListenAddress();
       EventLoopGroup eventLoops =
@@ -116,7 +139,7 @@ public final class ReaderServer implements AutoCloseable {
       eventLoops.forEach(eventLoop -> eventLoop.execute(TimeSlice::requestShortSlice));
       listener = new Listener(address, eventLoops, settings.getListenerSettings());
       closeActions.push(listener::close);
-      services = startServices(settings, diskSettings, stores, eventLoops, listener);
+      services = startServices(settings, diskSettings, stores, eventLoops, listener, warmUp);
       httpApi = new HttpApi(services);
       listener.startAccepting(
           () -> new ProtocolSelector(services, httpApi), services.admission()::reportSaturation);
@@ -131,7 +154,8 @@ public final class ReaderServer implements AutoCloseable {
       @Nullable DiskSettings diskSettings,
       StoreOpener stores,
       EventLoopGroup eventLoops,
-      Listener listener) {
+      Listener listener,
+      Future<?> warmUp) {
     MemoryPlan memory =
         diskSettings == null
             ? settings.memory()
@@ -231,8 +255,11 @@ public final class ReaderServer implements AutoCloseable {
                 checkBytes, memory.getScanHeapBytes(), fetcher.getScanBudgetBytes()),
             System::nanoTime);
     var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
-    // A reader without a catalog has no assignment either. It serves by pointer reads or refuses.
     checks.setQueryGate(() -> {
+      if (!warmUp.isDone()) {
+        throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "This reader is warming up");
+      }
+      // A reader without a catalog has no assignment either. It serves by pointer reads or refuses.
       if (fleet.getMembers().isEmpty() && resolver.isReady()) {
         throw new RoostException(
             ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
@@ -273,6 +300,7 @@ public final class ReaderServer implements AutoCloseable {
             peerConnections,
             storeIdentity,
             requestMetrics,
+            warmUp,
             () ->
                 new ReaderStatistics(
                     cache.getStatistics(),
@@ -305,6 +333,7 @@ public final class ReaderServer implements AutoCloseable {
         DataPlane.of(
             cache,
             catalog,
+            warmUp,
             checks::drainForwardedCounts,
             fetcher::getRateLimit,
             fetcher::scaleRateLimit));

@@ -1,8 +1,11 @@
 package io.roost.reader;
 
+import java.util.concurrent.CompletableFuture;
+import io.roost.protocol.RoostException;
 import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.Deadline;
@@ -83,6 +86,29 @@ final class HandoverTest {
       waitForMembers(readers);
       waitUntil(() -> listUncachedSegments().isEmpty());
     }
+  }
+
+  @Test
+  void restartedFleetLoadsItsSharesDuringTheWarmUp() {
+    waitUntil(() -> SavedRates.readSegments(fleet.store).containsAll(SEGMENTS));
+    readers.forEach(ReaderServer::close);
+    readers.clear();
+    fleet.warmUp = new CompletableFuture<>();
+    List.of("a", "b", "c").forEach(id -> readers.add(createReader(id)));
+
+    waitForMembers(readers);
+    waitUntil(() -> listUncachedSegments().isEmpty());
+    for (ReaderServer reader : readers) {
+      assertThat(reader.isReady()).isFalse();
+      assertThatExceptionOfType(RoostException.class)
+          .isThrownBy(() -> checkServedSegments(reader))
+          .withMessageContaining("warming up")
+          .matches(refusal -> refusal.getCode().isRetryable());
+    }
+
+    fleet.warmUp.complete(null);
+    waitUntil(() -> readers.stream().allMatch(ReaderServer::isReady));
+    readers.forEach(HandoverTest::checkServedSegments);
   }
 
   private ReaderServer createReader(String id) {

@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import java.util.concurrent.CompletableFuture;
 import static io.roost.devstore.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
@@ -50,6 +51,9 @@ final class ReaderFleet implements AutoCloseable {
 
   /** The disk cache of the readers that start from now on, or null. */
   DiskSettings diskSettings;
+
+  /** The warm-up of the readers that start from now on. */
+  CompletableFuture<Void> warmUp = CompletableFuture.allOf();
 
   ReaderFleet() {
     publish("even", IntStream.range(0, ID_LIMIT / 2).map(index -> 2 * index).toArray());
@@ -152,7 +156,7 @@ final class ReaderFleet implements AutoCloseable {
                     hook.accept(key);
                     return request.get();
                   }
-                });
+                }, warmUp);
     readers.add(reader);
     return reader;
   }

@@ -1,5 +1,7 @@
 package io.roost.cli.service;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import io.netty.handler.ssl.SslContext;
 import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.Sizes;
@@ -89,7 +91,7 @@ final class ReaderCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       defaultValue = "${env:ROOST_WARM_UP:-5}",
       description =
-          "The time limit for compiling the request paths before the port opens, or 0 to skip that. Default: ROOST_WARM_UP, or 5.")
+          "The time limit for compiling the request paths before queries are answered, or 0 to skip that. Default: ROOST_WARM_UP, or 5.")
   private int warmUpSeconds;
 
   @Option(
@@ -122,10 +124,13 @@ final class ReaderCommand implements Callable<Integer> {
     Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
     // An unsafe address is reported before the warm-up.
     var _ = settings.resolveListenAddress();
-    if (warmUpSeconds > 0) {
-      ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds));
-    }
-    var server = new ReaderServer(settings, diskSettings, location::openForPolling);
+    CompletableFuture<Void> warmUp =
+        warmUpSeconds > 0
+            ? ReaderWarmUp.start(Duration.ofSeconds(warmUpSeconds))
+            : CompletableFuture.allOf();
+    long leadSeconds = warmUpSeconds - ReaderServer.MAX_WARM_UP_OVERLAP.toSeconds();
+    warmUp.copy().completeOnTimeout(null, leadSeconds, TimeUnit.SECONDS).join();
+    var server = new ReaderServer(settings, diskSettings, location::openForPolling, warmUp);
     server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(

@@ -1,5 +1,6 @@
 package io.roost.cli.warmup;
 
+import java.util.concurrent.CompletableFuture;
 import io.roost.client.RoostClient;
 import io.roost.devstore.Polling;
 import io.roost.protocol.HostPort;
@@ -55,10 +56,14 @@ public final class ReaderWarmUp {
   }
 
   /**
-   * Warms up for at most {@code timeout}. A failure is only logged. Call this before the real
-   * reader starts, because it discards all log output meanwhile.
+   * Starts to warm up for at most {@code timeout}, and returns a future that completes at the end.
+   * A failure is only logged.
    */
-  public static void warmUp(Duration timeout) throws InterruptedException {
+  public static CompletableFuture<Void> start(Duration timeout) {
+    return CompletableFuture.runAsync(() -> warmUp(timeout), VirtualThreads::startThread);
+  }
+
+  private static void warmUp(Duration timeout) {
     var warmUp = new ReaderWarmUp(false);
     long startNanos = System.nanoTime();
     try {
@@ -70,6 +75,8 @@ public final class ReaderWarmUp {
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (ExecutionException failure) {
       LOGGER.warn("The warm-up failed, so the first requests will be slower", failure.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -79,13 +86,13 @@ public final class ReaderWarmUp {
 
   void runWithoutLogging(int roundCount, Duration timeout)
       throws InterruptedException, ExecutionException {
-    PrintStream standardError = System.err;
     // The temporary readers' membership changes would read like those of the real fleet.
-    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    // An interrupt ends the socket reads of a virtual thread too.
-    try (var executor = VirtualThreads.createExecutor()) {
+    try (var filter = new StandardErrorFilter();
+        // An interrupt ends the socket reads of a virtual thread too.
+        var executor = VirtualThreads.createExecutor()) {
       Future<Boolean> rounds =
           executor.submit(() -> {
+            filter.muteCurrentThread();
             runRounds(roundCount);
             return true;
           });
@@ -95,8 +102,6 @@ public final class ReaderWarmUp {
         isCancelled = true;
         rounds.cancel(true);
       }
-    } finally {
-      System.setErr(standardError);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.roost.reader.fill;
 
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.LinkedBlockingQueue;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeRequest;
@@ -44,8 +47,11 @@ public final class PeerFills implements AutoCloseable {
   final Semaphore pendingRequests = new Semaphore(MAX_PENDING_REQUESTS);
   final Semaphore queuedReplyBytes = new Semaphore(MAX_QUEUED_REPLY_BYTES);
   final LongAdder sentBytes = new LongAdder();
+
+  /** It stops before the connections that submit to it, whose requests need no reply by then. */
   final ExecutorService worker =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("roost-fill").daemon().factory());
+      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("roost-fill").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+
   final FillServer server;
 
   private final BooleanSupplier isStoreStalled;

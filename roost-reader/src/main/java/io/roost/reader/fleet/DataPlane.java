@@ -1,5 +1,6 @@
 package io.roost.reader.fleet;
 
+import java.util.concurrent.Future;
 import io.roost.cache.LoadProgress;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.placement.KeyDistribution;
@@ -37,10 +38,14 @@ public interface DataPlane {
 
   default void scaleReadLimit(double factor) {}
 
-  /** {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. */
+  /**
+   * {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. The reader is not warm
+   * before {@code warmUp} has ended.
+   */
   static DataPlane of(
       SegmentCache cache,
       Catalog catalog,
+      Future<?> warmUp,
       Supplier<Map<List<String>, Integer>> drainForwardedCounts,
       DoubleSupplier readLimit,
       DoubleConsumer scaleReadLimit) {
@@ -81,7 +86,7 @@ public interface DataPlane {
 
       @Override
       public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
-        return cache.measureProgress(segment);
+        return warmUp.isDone() ? cache.measureProgress(segment) : CompletableFuture.completedFuture(LoadProgress.UNKNOWN);
       }
     };
   }

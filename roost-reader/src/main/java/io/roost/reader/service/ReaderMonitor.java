@@ -1,5 +1,6 @@
 package io.roost.reader.service;
 
+import java.util.concurrent.Future;
 import io.roost.cache.CacheStatistics;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.protocol.ErrorCode;
@@ -40,6 +41,7 @@ public final class ReaderMonitor {
   private final ConnectionPool peers;
   private final StoreIdentity storeIdentity;
   private final RequestMetrics requestMetrics;
+  private final Future<?> warmUp;
   private final Supplier<ReaderStatistics> statisticsSource;
   private final long startNanos = System.nanoTime();
   private volatile boolean isDraining;
@@ -51,6 +53,7 @@ public final class ReaderMonitor {
       ConnectionPool peers,
       StoreIdentity storeIdentity,
       RequestMetrics requestMetrics,
+      Future<?> warmUp,
       Supplier<ReaderStatistics> statisticsSource) {
     this.memory = memory;
     this.resolver = resolver;
@@ -58,6 +61,7 @@ public final class ReaderMonitor {
     this.peers = peers;
     this.storeIdentity = storeIdentity;
     this.requestMetrics = requestMetrics;
+    this.warmUp = warmUp;
     this.statisticsSource = statisticsSource;
   }
 
@@ -159,7 +163,7 @@ public final class ReaderMonitor {
     if (isDraining) {
       return "draining";
     }
-    if (!fleet.isJoined() || storeIdentity.isPending()) {
+    if (!warmUp.isDone() || !fleet.isJoined() || storeIdentity.isPending()) {
       return "joining";
     }
     return resolver.isReady() ? SERVING : STALE;

@@ -97,6 +97,7 @@ public final class SimulatedReader implements Catalog {
           DataPlane.of(
               cache,
               this,
+              CompletableFuture.allOf(),
               this::drainForwardedCounts,
               pageSource.queue::getRateLimit,
               pageSource.queue::scaleRateLimit));
