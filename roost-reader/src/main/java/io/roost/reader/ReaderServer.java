@@ -1,5 +1,6 @@
 package io.roost.reader;
 
+import io.roost.query.check.Exp;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import io.roost.reader.fleet.planner.FleetTimeouts;
@@ -257,7 +258,10 @@ public final class ReaderServer implements AutoCloseable {
     var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
     checks.setQueryGate(() -> {
       if (!warmUp.isDone()) {
-        throw new RoostException(ErrorCode.STORE_UNAVAILABLE, "This reader is warming up");
+        warmUp.cancel(false);
+      }
+      if (Exp.COLD == 3 ? fleet.getAssignment().isCold() : fleet.getMembers().isEmpty()) {
+        throw Exp.STARTING;
       }
       // A reader without a catalog has no assignment either. It serves by pointer reads or refuses.
       if (fleet.getMembers().isEmpty() && resolver.isReady()) {
@@ -326,7 +330,7 @@ public final class ReaderServer implements AutoCloseable {
             new ChangeSetReader(pointerStore)::readRecord,
             new ChangeBlockLoader(fetcher)::loadIds,
             fleet::getAssignment),
-        backgroundShare::getPauseNanos);
+        busy -> Exp.FILL && fleet.getAssignment().isCold() && fleet.getAssignment().isMember() ? 500_000_000L : backgroundShare.getPauseNanos(busy));
     Catalog catalog = Catalog.of(resolver);
     fleet.start(
         catalog,

@@ -1,5 +1,6 @@
 package io.roost.cli.warmup;
 
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import io.roost.client.RoostClient;
 import io.roost.devstore.Polling;
@@ -43,6 +44,7 @@ public final class ReaderWarmUp {
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(1);
 
   private final AtomicInteger completedRoundCount = new AtomicInteger();
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
   private final boolean isTraining;
 
   /** Ends the rounds even if a library has cleared the interrupt status. */
@@ -60,23 +62,26 @@ public final class ReaderWarmUp {
    * A failure is only logged.
    */
   public static CompletableFuture<Void> start(Duration timeout) {
-    return CompletableFuture.runAsync(() -> warmUp(timeout), VirtualThreads::startThread);
+    var warmUp = new ReaderWarmUp(false);
+    VirtualThreads.startThread(() -> warmUp.runAndLog(timeout));
+    return warmUp.end;
   }
 
-  private static void warmUp(Duration timeout) {
-    var warmUp = new ReaderWarmUp(false);
+  private void runAndLog(Duration timeout) {
     long startNanos = System.nanoTime();
     try {
-      warmUp.runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION));
+      runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION));
       LOGGER.info(
           "Warmed up with {} of {} rounds of sample requests in {} ms",
-          warmUp.getCompletedRoundCount(),
+          getCompletedRoundCount(),
           ROUND_COUNT,
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (ExecutionException failure) {
       LOGGER.warn("The warm-up failed, so the first requests will be slower", failure.getCause());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    } finally {
+      end.complete(null);
     }
   }
 
@@ -96,9 +101,10 @@ public final class ReaderWarmUp {
             runRounds(roundCount);
             return true;
           });
+      var _ = end.whenComplete((_, _) -> rounds.cancel(true));
       try {
         rounds.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException _) {
+      } catch (TimeoutException | CancellationException _) {
         isCancelled = true;
         rounds.cancel(true);
       }
