@@ -1,9 +1,5 @@
 package io.roost.reader;
 
-import io.roost.query.check.Exp;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import io.roost.reader.fleet.planner.FleetTimeouts;
 import io.netty.channel.EventLoopGroup;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.CacheWarmer;
@@ -65,6 +61,7 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -81,12 +78,6 @@ import org.slf4j.LoggerFactory;
 public final class ReaderServer implements AutoCloseable {
   /** How long a reader that has left the fleet waits for its requests in flight. */
   public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
-
-  /**
-   * How much of its warm-up a reader may have left when it starts. The planner waits only {@link
-   * FleetTimeouts#WARM_TIMEOUT_TICKS} for a new member, and then sends it traffic.
-   */
-  public static final Duration MAX_WARM_UP_OVERLAP = Duration.ofSeconds(5);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
   private static final int CATALOG_CONNECTIONS = 16;
@@ -124,13 +115,14 @@ public final class ReaderServer implements AutoCloseable {
    * Binds the port. In the background, the reader loads the catalog, joins the fleet and loads its
    * share.
    *
-   * @param warmUp until it ends, the reader refuses queries and is neither warm nor ready
+   * @param warmUp until it completes, the reader is neither warm nor ready. The first query
+   *     completes it, because real traffic needs the CPU time and compiles the right code.
    */
   public ReaderServer(
       ReaderSettings settings,
       @Nullable DiskSettings diskSettings,
       StoreOpener stores,
-      Future<?> warmUp) {
+      CompletableFuture<Void> warmUp) {
     try {
       InetSocketAddress address = settings.resolveListenAddress();
       EventLoopGroup eventLoops =
@@ -156,7 +148,7 @@ public final class ReaderServer implements AutoCloseable {
       StoreOpener stores,
       EventLoopGroup eventLoops,
       Listener listener,
-      Future<?> warmUp) {
+      CompletableFuture<Void> warmUp) {
     MemoryPlan memory =
         diskSettings == null
             ? settings.memory()
@@ -258,13 +250,10 @@ public final class ReaderServer implements AutoCloseable {
     var checks = new CheckEngine(resolver, cache, peers.createCheckRouter(), admission, checkBytes);
     checks.setQueryGate(() -> {
       if (!warmUp.isDone()) {
-        warmUp.cancel(false);
+        warmUp.complete(null);
       }
-      if (Exp.COLD == 3 ? fleet.getAssignment().isCold() : fleet.getMembers().isEmpty()) {
-        throw Exp.STARTING;
-      }
-      // A reader without a catalog has no assignment either. It serves by pointer reads or refuses.
-      if (fleet.getMembers().isEmpty() && resolver.isReady()) {
+      // A reader that cannot load a catalog has no assignment either. It serves by pointer reads.
+      if (fleet.getMembers().isEmpty() && (resolver.isStarting() || resolver.isReady())) {
         throw new RoostException(
             ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
       }
@@ -330,7 +319,7 @@ public final class ReaderServer implements AutoCloseable {
             new ChangeSetReader(pointerStore)::readRecord,
             new ChangeBlockLoader(fetcher)::loadIds,
             fleet::getAssignment),
-        busy -> Exp.FILL && fleet.getAssignment().isCold() && fleet.getAssignment().isMember() ? 500_000_000L : backgroundShare.getPauseNanos(busy));
+        backgroundShare::getPauseNanos);
     Catalog catalog = Catalog.of(resolver);
     fleet.start(
         catalog,

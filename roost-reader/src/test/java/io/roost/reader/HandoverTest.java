@@ -1,11 +1,8 @@
 package io.roost.reader;
 
-import java.util.concurrent.CompletableFuture;
-import io.roost.protocol.RoostException;
 import static io.roost.devstore.Polling.waitUntil;
 import static io.roost.reader.ReaderFleet.waitForMembers;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.protocol.Deadline;
@@ -21,6 +18,7 @@ import io.roost.reader.fleet.SavedRates;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -89,7 +87,7 @@ final class HandoverTest {
   }
 
   @Test
-  void restartedFleetLoadsItsSharesDuringTheWarmUp() {
+  void restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds() {
     waitUntil(() -> SavedRates.readSegments(fleet.store).containsAll(SEGMENTS));
     readers.forEach(ReaderServer::close);
     readers.clear();
@@ -98,17 +96,12 @@ final class HandoverTest {
 
     waitForMembers(readers);
     waitUntil(() -> listUncachedSegments().isEmpty());
-    for (ReaderServer reader : readers) {
-      assertThat(reader.isReady()).isFalse();
-      assertThatExceptionOfType(RoostException.class)
-          .isThrownBy(() -> checkServedSegments(reader))
-          .withMessageContaining("warming up")
-          .matches(refusal -> refusal.getCode().isRetryable());
-    }
+    assertThat(readers).noneMatch(ReaderServer::isReady);
+    assertThat(fleet.warmUp).isNotDone();
 
-    fleet.warmUp.complete(null);
+    checkServedSegments(readers.getFirst());
+    assertThat(fleet.warmUp).isDone();
     waitUntil(() -> readers.stream().allMatch(ReaderServer::isReady));
-    readers.forEach(HandoverTest::checkServedSegments);
   }
 
   private ReaderServer createReader(String id) {

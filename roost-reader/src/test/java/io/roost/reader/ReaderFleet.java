@@ -1,6 +1,5 @@
 package io.roost.reader;
 
-import java.util.concurrent.CompletableFuture;
 import static io.roost.devstore.Polling.waitUntil;
 
 import io.netty.handler.ssl.SslContext;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -156,7 +156,8 @@ final class ReaderFleet implements AutoCloseable {
                     hook.accept(key);
                     return request.get();
                   }
-                }, warmUp);
+                },
+            warmUp);
     readers.add(reader);
     return reader;
   }

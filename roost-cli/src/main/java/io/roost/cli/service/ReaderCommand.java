@@ -1,7 +1,5 @@
 package io.roost.cli.service;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import io.netty.handler.ssl.SslContext;
 import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.Sizes;
@@ -15,6 +13,7 @@ import io.roost.protocol.HostPort;
 import io.roost.protocol.Member;
 import io.roost.query.memory.JvmLimits;
 import io.roost.query.memory.MemoryPlan;
+import io.roost.query.system.CompilerPriority;
 import io.roost.reader.ReaderServer;
 import io.roost.reader.ReaderSettings;
 import io.roost.storage.store.RateLimitedLogger;
@@ -22,6 +21,7 @@ import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +91,7 @@ final class ReaderCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       defaultValue = "${env:ROOST_WARM_UP:-5}",
       description =
-          "The time limit for compiling the request paths before queries are answered, or 0 to skip that. Default: ROOST_WARM_UP, or 5.")
+          "The time limit for compiling the request paths before the reader is ready, or 0 to skip that. Default: ROOST_WARM_UP, or 5.")
   private int warmUpSeconds;
 
   @Option(
@@ -122,14 +122,8 @@ final class ReaderCommand implements Callable<Integer> {
     var diskSettings = disk.createSettings(settings.memory());
     StoreLocation location = store.getLocation();
     Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
-    // An unsafe address is reported before the warm-up.
-    var _ = settings.resolveListenAddress();
-    CompletableFuture<Void> warmUp =
-        warmUpSeconds > 0
-            ? ReaderWarmUp.start(Duration.ofSeconds(warmUpSeconds))
-            : CompletableFuture.allOf();
-    long leadSeconds = warmUpSeconds - ReaderServer.MAX_WARM_UP_OVERLAP.toSeconds();
-    warmUp.copy().completeOnTimeout(null, leadSeconds, TimeUnit.SECONDS).join();
+    CompilerPriority.lowerOptimizingCompiler();
+    var warmUp = new CompletableFuture<Void>();
     var server = new ReaderServer(settings, diskSettings, location::openForPolling, warmUp);
     server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
@@ -139,6 +133,10 @@ final class ReaderCommand implements Callable<Integer> {
         server.getAddress(),
         settings.memory().cacheBytes() >> 20,
         settings.memory().limitBytes() >> 20);
+    if (warmUpSeconds > 0) {
+      ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds), warmUp);
+    }
+    warmUp.complete(null);
     Thread.currentThread().join();
     return 0;
   }

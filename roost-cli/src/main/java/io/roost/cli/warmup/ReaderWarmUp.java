@@ -1,7 +1,5 @@
 package io.roost.cli.warmup;
 
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import io.roost.client.RoostClient;
 import io.roost.devstore.Polling;
 import io.roost.protocol.HostPort;
@@ -12,10 +10,10 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +42,6 @@ public final class ReaderWarmUp {
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(1);
 
   private final AtomicInteger completedRoundCount = new AtomicInteger();
-  private final CompletableFuture<Void> end = new CompletableFuture<>();
   private final boolean isTraining;
 
   /** Ends the rounds even if a library has cleared the interrupt status. */
@@ -57,31 +54,20 @@ public final class ReaderWarmUp {
     this.isTraining = isTraining;
   }
 
-  /**
-   * Starts to warm up for at most {@code timeout}, and returns a future that completes at the end.
-   * A failure is only logged.
-   */
-  public static CompletableFuture<Void> start(Duration timeout) {
+  /** Warms up until {@code timeout} or until {@code end} completes. A failure is only logged. */
+  public static void warmUp(Duration timeout, CompletableFuture<Void> end)
+      throws InterruptedException {
     var warmUp = new ReaderWarmUp(false);
-    VirtualThreads.startThread(() -> warmUp.runAndLog(timeout));
-    return warmUp.end;
-  }
-
-  private void runAndLog(Duration timeout) {
     long startNanos = System.nanoTime();
     try {
-      runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION));
+      warmUp.runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION), end);
       LOGGER.info(
           "Warmed up with {} of {} rounds of sample requests in {} ms",
-          getCompletedRoundCount(),
+          warmUp.getCompletedRoundCount(),
           ROUND_COUNT,
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (ExecutionException failure) {
       LOGGER.warn("The warm-up failed, so the first requests will be slower", failure.getCause());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      end.complete(null);
     }
   }
 
@@ -89,7 +75,7 @@ public final class ReaderWarmUp {
     return completedRoundCount.get();
   }
 
-  void runWithoutLogging(int roundCount, Duration timeout)
+  void runWithoutLogging(int roundCount, Duration timeout, CompletableFuture<Void> end)
       throws InterruptedException, ExecutionException {
     // The temporary readers' membership changes would read like those of the real fleet.
     try (var filter = new StandardErrorFilter();
@@ -101,7 +87,7 @@ public final class ReaderWarmUp {
             runRounds(roundCount);
             return true;
           });
-      var _ = end.whenComplete((_, _) -> rounds.cancel(true));
+      var _ = end.thenRun(() -> rounds.cancel(true));
       try {
         rounds.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException | CancellationException _) {
@@ -124,6 +110,9 @@ public final class ReaderWarmUp {
           new SampleTraffic(
               publisher, fleet.getToken(), isTraining ? TRAINING_AUDIENCE_COUNT : AUDIENCE_COUNT);
       traffic.publishSegments();
+      if (isCancelled) {
+        return;
+      }
       List<HostPort> readers = List.of(fleet.startReader(), fleet.startReader());
       if (isTraining) {
         Polling.waitUntil(fleet::isReady);

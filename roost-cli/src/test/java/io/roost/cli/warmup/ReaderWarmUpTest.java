@@ -1,11 +1,14 @@
 package io.roost.cli.warmup;
 
 import static io.roost.devstore.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -28,7 +31,40 @@ class ReaderWarmUpTest {
   void stopsAtTimeoutAndRestoresLogging() throws Exception {
     PrintStream standardError = System.err;
     var warmUp = new ReaderWarmUp(false);
-    warmUp.runWithoutLogging(Integer.MAX_VALUE, Duration.ofMillis(100));
+    warmUp.runWithoutLogging(Integer.MAX_VALUE, Duration.ofMillis(100), new CompletableFuture<>());
     assertThat(System.err).isSameAs(standardError);
+  }
+
+  @Test
+  void stopsWhenItsEndIsRequested() throws Exception {
+    var warmUp = new ReaderWarmUp(false);
+    var end = new CompletableFuture<Void>();
+    Thread.startVirtualThread(() -> {
+      waitUntil(() -> warmUp.getCompletedRoundCount() > 0);
+      end.complete(null);
+    });
+    warmUp.runWithoutLogging(Integer.MAX_VALUE, Duration.ofDays(1), end);
+    assertThat(end).isDone();
+  }
+
+  @Test
+  void discardsOnlyTheOutputOfMutedThreads() throws Exception {
+    PrintStream standardError = System.err;
+    var output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, UTF_8));
+    try (var filter = new StandardErrorFilter()) {
+      Thread.startVirtualThread(
+              () -> {
+                filter.muteCurrentThread();
+                CompletableFuture.runAsync(
+                        () -> System.err.print("sample"), Thread.ofPlatform()::start)
+                    .join();
+              })
+          .join();
+      System.err.print("real");
+    } finally {
+      System.setErr(standardError);
+    }
+    assertThat(output.toString(UTF_8)).isEqualTo("real");
   }
 }

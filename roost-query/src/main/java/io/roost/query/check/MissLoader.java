@@ -75,10 +75,6 @@ final class MissLoader {
   /** Returns why an undecided check or batch must be refused before it is routed, or null. */
   @Nullable RoostException findHeapRefusal(
       RequestContext context, ResolvedVersions versions, int idCount, boolean isForwarded) {
-    LocalAssignment assignment = cache.getAssignment();
-    if ((Exp.COLD == 2 || (Exp.COLD == 1 && idCount == 1)) && assignment != null && assignment.isCold()) {
-      return Exp.LOADING;
-    }
     // Routing a check whose price then does not fit is wasted, so each operand counts.
     long heapBytes = PendingCheck.estimateRoutedBytes(versions.getSegmentCount(), idCount);
     return admission.findHeapRefusal(context, isForwarded, heapBytes);

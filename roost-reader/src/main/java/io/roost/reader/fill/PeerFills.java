@@ -1,8 +1,5 @@
 package io.roost.reader.fill;
 
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingQueue;
 import io.roost.cache.SegmentCache;
 import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeRequest;
@@ -26,8 +23,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,7 +49,14 @@ public final class PeerFills implements AutoCloseable {
 
   /** It stops before the connections that submit to it, whose requests need no reply by then. */
   final ExecutorService worker =
-      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("roost-fill").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("roost-fill").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   final FillServer server;
 

@@ -1,6 +1,5 @@
 package io.roost.reader.fleet;
 
-import java.util.concurrent.Future;
 import io.roost.cache.LoadProgress;
 import io.roost.cache.SegmentCache;
 import io.roost.protocol.placement.KeyDistribution;
@@ -10,6 +9,7 @@ import io.roost.protocol.placement.SegmentRate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -39,8 +39,8 @@ public interface DataPlane {
   default void scaleReadLimit(double factor) {}
 
   /**
-   * {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. The reader is not warm
-   * before {@code warmUp} has ended.
+   * {@code drainForwardedCounts} supplies {@link LoadReport#forwardedCounts}. The reader is not
+   * warm before {@code warmUp} has ended.
    */
   static DataPlane of(
       SegmentCache cache,
@@ -86,7 +86,9 @@ public interface DataPlane {
 
       @Override
       public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
-        return warmUp.isDone() ? cache.measureProgress(segment) : CompletableFuture.completedFuture(LoadProgress.UNKNOWN);
+        return warmUp.isDone()
+            ? cache.measureProgress(segment)
+            : CompletableFuture.completedFuture(LoadProgress.UNKNOWN);
       }
     };
   }

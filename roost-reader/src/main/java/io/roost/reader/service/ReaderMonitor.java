@@ -1,6 +1,5 @@
 package io.roost.reader.service;
 
-import java.util.concurrent.Future;
 import io.roost.cache.CacheStatistics;
 import io.roost.client.connection.ConnectionPool;
 import io.roost.protocol.ErrorCode;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
