@@ -1,4 +1,4 @@
-# 503s for the lease alone throttle a reader's data reads (open)
+# 503s for the lease alone throttle a reader's data reads
 
 Found by an independent model tester, in 0.6.0.
 
@@ -8,9 +8,12 @@ although the store accepted every data read. After the planner's restart, 60-90%
 **Cause.** `FetchScheduler.reserveRequests` passes every throttled response to `StoreReadQueue.recordReservedResponse`, without its key. That lowers the limit of the whole store and takes its tokens.
 The lease's 2.5 reads a second, beside five polls, exceed the tolerated ninth of the responses, and fewer data reads only raise that share. By the code, a damaged pointer that `@latest` reads does the same.
 
-**No fix was attempted yet.**
+**Fix.** The queue gets the key, and counts only three consecutive throttled responses of one key; a limit starts at eight. Keys under `catalog/` always count, because every query depends on the polls.
+A damaged lease is now [replaced](minio-bit-rot-blocks-planner.md) as well.
 
-**The fix to try.** Pass the key, and apply the rule that data prefixes already have: while the store has no limit, only a prefix's first throttled response counts against it.
-Throttled polls must still slow data reads, because cached checks depend on them (`StoreReadQueueTest.readersShareALimitWithoutStarvingPolls`).
+**A failed attempt.** I first remembered 1,024 keys. A store that throttled all pointers then looked like 300 damaged ones, and readers no longer yielded to a catalog rebuild
+(`FallbackBudgetTest.yieldsTheStoresRequestRateToARebuildAndThenRecovers`). The queue now remembers the last four keys, so more than four that fail in turn count as throttling.
 
-**Test.** `StoreReadQueueTest.expectedFailureAThrottledLeaseFailsNoDataRead`, with the real queue in virtual time. `ThrottledFleet` stands in for `reserveRequests`, so a fix in the latter must be mirrored there.
+**Rejected.** The data reads' rule by prefix: `members/` and `pointers/` hold intact keys whose successes would restart the count.
+
+**Test.** `StoreReadQueueTest.oneThrottledKeyFailsNoDataRead`, for the lease and a pointer, with the real queue in virtual time.

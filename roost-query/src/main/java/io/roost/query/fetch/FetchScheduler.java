@@ -121,11 +121,11 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
         long sentNanos = System.nanoTime();
         try {
           T response = request.get();
-          recordReservedResponse(false, sentNanos);
+          recordReservedResponse(key, false, sentNanos);
           return response;
         } catch (StoreException failure) {
           if (failure.getKind() == StoreException.Kind.THROTTLED) {
-            recordReservedResponse(true, sentNanos);
+            recordReservedResponse(key, true, sentNanos);
           }
           throw failure;
         }
@@ -133,9 +133,9 @@ public final class FetchScheduler implements RangeFetcher, ScanFetcher, AutoClos
     };
   }
 
-  private void recordReservedResponse(boolean isThrottled, long sentNanos) {
+  private void recordReservedResponse(String key, boolean isThrottled, long sentNanos) {
     synchronized (lock) {
-      queue.recordReservedResponse(isThrottled, sentNanos, System.nanoTime());
+      queue.recordReservedResponse(key, isThrottled, sentNanos, System.nanoTime());
     }
   }
 

@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,14 @@ public final class StoreReadQueue<T> {
 
   /** Well above the share at which the store's limit is steady, so that it limits no prefix. */
   private static final double TOLERATED_PREFIX_SHARE = 1.0 / 4;
+
+  private static final String CATALOG_PREFIX = "catalog/";
+
+  /** Well below the number of throttled responses that starts a limit. */
+  private static final int MAX_THROTTLED_COUNT_PER_KEY = 3;
+
+  /** More keys than this that fail in turn show throttling, and not damage. */
+  private static final int MAX_THROTTLED_KEY_COUNT = 4;
 
   private static final List<Priority> PRIORITIES = List.of(Priority.values());
 
@@ -106,6 +116,9 @@ public final class StoreReadQueue<T> {
 
   /** The prefixes whose reads wait apart from {@link #sharedReads}. */
   private final Map<String, Prefix<T>> limitedPrefixes = new HashMap<>();
+
+  /** The consecutive throttled responses to the reserved keys that failed last. */
+  private final SequencedMap<String, Integer> throttledCountsByKey = new LinkedHashMap<>();
 
   private final TreeSet<Read<T>> readsByDeadline =
       new TreeSet<>((first, second) ->
@@ -210,8 +223,26 @@ public final class StoreReadQueue<T> {
     }
   }
 
-  /** Reports the answer to a poll, lease or pointer request, which does not wait in this queue. */
-  public void recordReservedResponse(boolean isThrottled, long sentNanos, long nowNanos) {
+  /**
+   * Reports the answer to a poll, lease or pointer request, which does not wait in this queue.
+   *
+   * <p>A key that keeps failing stops counting, because a store may answer 503 for a damaged
+   * object. The catalog's keys always count, since every query depends on them.
+   */
+  public void recordReservedResponse(
+      String key, boolean isThrottled, long sentNanos, long nowNanos) {
+    if (!isThrottled) {
+      throttledCountsByKey.remove(key);
+    } else if (!key.startsWith(CATALOG_PREFIX)) {
+      int throttledCount = throttledCountsByKey.getOrDefault(key, 0);
+      throttledCountsByKey.putLast(key, Math.min(throttledCount + 1, MAX_THROTTLED_COUNT_PER_KEY));
+      if (throttledCountsByKey.size() > MAX_THROTTLED_KEY_COUNT) {
+        throttledCountsByKey.pollFirstEntry();
+      }
+      if (throttledCount == MAX_THROTTLED_COUNT_PER_KEY) {
+        return;
+      }
+    }
     storeLimit.recordResponse(isThrottled, sentNanos, nowNanos);
     if (isThrottled) {
       storeLimit.yieldTokens(nowNanos);

@@ -261,7 +261,8 @@ class FetchSchedulerTest {
               }
             });
     for (int i = 0; i < 8; i++) {
-      assertThatThrownBy(() -> reservedStore.get("head")).isInstanceOf(StoreException.class);
+      assertThatThrownBy(() -> reservedStore.get("catalog/head"))
+          .isInstanceOf(StoreException.class);
     }
 
     List<CompletableFuture<FetchedRange>> prefetches = fetchMany(500, 1, PREFETCH);

@@ -4,7 +4,6 @@ import static io.roost.cache.load.RangeFetcher.Priority.CHECK;
 import static io.roost.cache.load.RangeFetcher.Priority.PREFETCH;
 import static io.roost.cache.load.RangeFetcher.Priority.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.query.fetch.ThrottledFleet.Reader;
@@ -15,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreReadQueueTest {
   private static final int SEED_COUNT = Integer.getInteger("roost.queue.seeds", 3);
@@ -62,10 +62,9 @@ class StoreReadQueueTest {
     }
   }
 
-  /** A known issue: see journal/bugs/unreadable-lease-stops-data-reads.md. */
-  @Test
-  void expectedFailureAThrottledLeaseFailsNoDataRead() {
-    String leaseKey = "members/planner";
+  @ParameterizedTest
+  @ValueSource(strings = {"members/planner", "pointers/vip"})
+  void oneThrottledKeyFailsNoDataRead(String leaseKey) {
     var fleet = new ThrottledFleet(0);
     Reader reader = fleet.addReader();
     reader.addLeaseReads(leaseKey);
@@ -79,9 +78,7 @@ class StoreReadQueueTest {
     fleet.runSeconds(60);
 
     assertThat(fleet.throttledCount).isBetween(149L, 151L);
-    assertThatThrownBy(
-            () -> assertThat(misses.completedCount).isGreaterThan(misses.offeredCount * 98 / 100))
-        .isInstanceOf(AssertionError.class);
+    assertThat(misses.completedCount).isGreaterThan(misses.offeredCount * 98 / 100);
   }
 
   @Test

@@ -96,7 +96,8 @@ final class ThrottledFleet {
           () -> {
             long sentNanos = nowNanos;
             sendRequest(
-                key, isThrottled -> queue.recordReservedResponse(isThrottled, sentNanos, nowNanos));
+                key,
+                isThrottled -> queue.recordReservedResponse(key, isThrottled, sentNanos, nowNanos));
           });
     }
 
@@ -143,7 +144,7 @@ final class ThrottledFleet {
       sendRequest(
           "catalog/head",
           isThrottled -> {
-            queue.recordReservedResponse(isThrottled, sentNanos, nowNanos);
+            queue.recordReservedResponse("catalog/head", isThrottled, sentNanos, nowNanos);
             if (!isThrottled) {
               onSuccess.run();
             } else if (attemptCount < 3) {

@@ -101,7 +101,8 @@ class FallbackBudgetTest {
     fixture.requestListener =
         key -> {
           // As FetchScheduler.reserveRequests reports it.
-          queue.recordReservedResponse(key.startsWith("pointers/"), nowNanos.get(), nowNanos.get());
+          queue.recordReservedResponse(
+              key, key.startsWith("pointers/"), nowNanos.get(), nowNanos.get());
           failRequest(key, "pointers/", StoreException.Kind.THROTTLED);
         };
     int admittedCount = 0;
