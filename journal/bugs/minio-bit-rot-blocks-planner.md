@@ -1,4 +1,4 @@
-# On MinIO, one damaged key under `members/` leaves the fleet without a planner (open)
+# On MinIO, one damaged key under `members/` leaves the fleet without a planner
 
 Found by an independent model tester, in 0.6.0.
 
@@ -15,9 +15,17 @@ With the same bit inverted through the S3 API, the fleet recovered in 7 s.
 **Cause.** These keys are replaced when their content is invalid, which takes a successful read. `PlannerLocator.findPlanner`, `PlannerStateMachine.runTick` and `StoreIdentity` take the 503 for throttling, and retry without end.
 `RateFeed` also needs `members/assignment` before a reader counts as warm.
 
-**No fix was attempted yet.**
+**Fix.** All three keys are read through `RewritableKey`. After ten consecutive failures it lists `members/`, and reads the key and another one there in turn, eight times.
+If the key always fails and the other never does, it returns an empty object with the listed ETag. The callers already replace invalid content on that condition.
 
-**The fix to try.** When one of the first two keys keeps failing while the store answers for others, treat it as invalid content: plan without the saved assignment, and replace the lease on the condition of its listed ETag.
-A wrong verdict costs only a change of planner or the saved rates. The store id guards against answers from another store, so it must not be replaced on a guess, and needs its own design.
+The store id must survive a wrong verdict, even if no server is running. So its replacement takes the nonces from `members/origin-store-ids/`, where every server records them for the present origin.
+A copy of the bucket has another origin time and so no such record, and retired nonces stay out. A missing key does not use the record, because deleting it is how an operator gives a snapshot a new id.
 
-**Test.** `MemberStateMachineTest.expectedFailureAnUnreadableKeyDoesNotPreventPlanning`, for the lease and the assignment. The store id has no test.
+On MinIO the fleet recovered from a damaged assignment in 10.8 s and from a damaged store id in 5.3 s, counted from the planner's restart (one run each, on busy cores).
+
+**Rejected.** `UnreadableKeyStore` blocks for the retry timeout of 30 s, and accepts a control key under any prefix, so throttling of `members/` alone would look like damage. MinIO's code `SlowDownRead` is no proof either, since it also stands for a lost read quorum.
+
+**Cost.** A damaged assignment loses the saved rates, as invalid content does. Before the store's first publish there is no record of the nonces, so a damaged id is replaced with a new one.
+An unreadable key under `members/retired-store-ids/`, which exists only after a restore, still blocks a starting server: ignoring it could revive a retired id.
+
+**Tests.** `RewritableKeyTest`, `MemberStateMachineTest.anUnreadableKeyDoesNotPreventPlanning` and `StoreIdentityTest.startingServerReplacesAnUnreadableKeyAndKeepsTheIds`.

@@ -1,4 +1,4 @@
-# A planner that no reader can reach keeps its lease (open)
+# A planner that no reader can reach keeps its lease
 
 Found by an independent model tester, in 0.6.0.
 
@@ -8,9 +8,13 @@ No other reader got a plan until the fault ended: a killed reader stayed in thei
 **Cause.** Readers whose reports fail request a renewal of the lease. `PlannerStateMachine.updateLease` grants it if `Membership.hasMajority`, and `recordProbeReply` counts a reply to the planner's own probe as contact.
 That shows that the planner reaches the members, whereas plans need the other direction. By the code, a planner that refuses all reports under overload keeps its lease too.
 
-**No fix was attempted yet.**
+**Fix.** The planner grants a renewal only if a majority has reported within 2 s, and logs a warning otherwise. Probes still keep members in the list.
 
-**The fix to try.** Put into the probe's reply whether the member's reports to this planner fail, and renew only if those of a majority do not. Probes would still keep members in the list.
-Counting only received reports is simpler, but would also depose a planner whose members merely cannot read the lease, and those cannot replace it.
+That alone misses a wrong `--advertise` on the first reader, which is a majority of a fleet of one, and a fleet of two. So a renewal also needs a report from some other reader in the last 10 s, or a planner younger than that.
 
-**Test.** `MemberStateMachineTest.expectedFailureAPlannerLosesItsLeaseIfOnlyItsProbesArrive`. Its control is `aPlannerLosesItsLeaseIfNeitherReportsNorProbesArrive`.
+**Rejected.** I first meant to put into the probe's reply whether the member's reports fail, to spare a planner whose members merely cannot read the lease. It would change the protocol for almost nothing:
+a member reads the lease only after a failed report, and the lease changes hands only if some reader fails to reach the planner and can write to the store.
+
+**Cost.** Readers that cannot reach each other at all pass the lease on every 12 s or so, until it reaches one that gets reports. Each keeps serving.
+
+**Tests.** `MemberStateMachineTest.aPlannerLosesItsLeaseIfOnlyItsProbesArrive` and `aPlannerKeepsItsLeaseFromAJoiningReaderOnlyIfAnotherReports`.

@@ -7,6 +7,7 @@ import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.RewritableKey;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
@@ -56,6 +57,7 @@ public final class StoreIdentity implements AutoCloseable {
   private static final int MAX_WRITE_COUNT = 4;
 
   private final ObjectStore store;
+  private final RewritableKey idKey;
   private final Object refreshLock = new Object();
   private final Thread refreshThread =
       Thread.ofPlatform().name("roost-store-id").daemon().unstarted(this::refreshUntilClosed);
@@ -77,6 +79,7 @@ public final class StoreIdentity implements AutoCloseable {
 
   public StoreIdentity(ObjectStore store) {
     this.store = store;
+    idKey = new RewritableKey(store, KEY);
   }
 
   /**
@@ -263,9 +266,15 @@ public final class StoreIdentity implements AutoCloseable {
         !isConfirmed
             && (!selectRandomNonces(fields).equals(fields)
                 || (fingerprint != null && isRestored()));
+    // An unreadable key may be intact, so its replacement must keep the ids.
+    boolean isUnreadable = object.isPresent() && object.get().content().length == 0;
     List<String> stored =
         removeRetiredNonces(
-            isCopied ? selectNoncesOfOrigin(fields) : selectOwnNonces(fields, fingerprint));
+            isUnreadable
+                ? readNoncesOfOrigin()
+                : isCopied
+                    ? readNoncesOfOrigin().stream().filter(fields::contains).toList()
+                    : selectOwnNonces(fields, fingerprint));
     List<String> known = removeRetiredNonces(getRandomNonces());
     // A store that has had no server yet has no nonces, but another origin.
     boolean hasOtherOrigin = originOfIds != null && !originOfIds.equals(origin);
@@ -308,8 +317,8 @@ public final class StoreIdentity implements AutoCloseable {
     return true;
   }
 
-  /** Returns the nonces in {@code fields} that were in use while the origin key had its time. */
-  private List<String> selectNoncesOfOrigin(List<String> fields) {
+  /** Returns the nonces that were in use while the origin key had its time. */
+  private List<String> readNoncesOfOrigin() {
     RestoreGuard.Marker origin = lastOrigin;
     if (origin == null) {
       return List.of();
@@ -317,10 +326,7 @@ public final class StoreIdentity implements AutoCloseable {
     return store
         .get(getOriginKey(ORIGIN_PREFIX, origin))
         .map(StoreIdentity::decodeNonces)
-        .orElse(List.of())
-        .stream()
-        .filter(fields::contains)
-        .toList();
+        .orElse(List.of());
   }
 
   /** Lets a server that starts after a change of the fingerprint alone keep {@code nonces}. */
@@ -419,9 +425,13 @@ public final class StoreIdentity implements AutoCloseable {
   }
 
   private Optional<StoredObject> readKey() {
-    Optional<StoredObject> object = store.get(KEY);
+    Optional<StoredObject> object = idKey.readObject();
     // Only the response may have been corrupt.
-    return object.isPresent() && decodeNonces(object.get()).isEmpty() ? store.get(KEY) : object;
+    return object
+            .filter(found -> found.content().length > 0 && decodeNonces(found).isEmpty())
+            .isPresent()
+        ? idKey.readObject()
+        : object;
   }
 
   /** Returns null before the store's first publish. */

@@ -11,10 +11,12 @@ import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,34 @@ class StoreIdentityTest {
     readOnly.refreshIds();
 
     assertThat(readOnly.getIds()).isEqualTo(ids);
+  }
+
+  @Test
+  void startingServerReplacesAnUnreadableKeyAndKeepsTheIds() {
+    new CatalogWriter(store, StorageEnvironment.SYSTEM).rebuildCatalog();
+    var _ = new RestoreGuard(store, StoreRetrier.NONE).checkOrigin(StorageEnvironment.SYSTEM);
+    List<String> ids = loadIdentity(store).getIds();
+    var isDamaged = new AtomicBoolean(true);
+    var starting =
+        new StoreIdentity(
+            new InterceptingObjectStore(store) {
+              @Override
+              protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+                if (key.equals(KEY) && operation == Operation.GET && isDamaged.get()) {
+                  throw new StoreException(StoreException.Kind.THROTTLED, "503 SlowDownRead");
+                } else if (key.equals(KEY) && operation == Operation.PUT) {
+                  isDamaged.set(false);
+                }
+                return request.get();
+              }
+            });
+    for (int i = 0; i < 9; i++) {
+      assertThatThrownBy(starting::refreshIds).isInstanceOf(StoreException.class);
+    }
+    starting.refreshIds();
+
+    assertThat(isDamaged).isFalse();
+    assertThat(starting.getIds()).isEqualTo(ids).isEqualTo(loadIdentity(store).getIds());
   }
 
   @Test

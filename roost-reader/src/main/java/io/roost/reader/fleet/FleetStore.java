@@ -7,6 +7,7 @@ import io.roost.protocol.placement.SegmentRate;
 import io.roost.reader.fleet.planner.RateEstimator;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.RewritableKey;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
@@ -26,6 +27,8 @@ public class FleetStore {
   private static final int MAX_DELETIONS_PER_LISTING = 2;
 
   private final ObjectStore store;
+  private final RewritableKey leaseKey;
+  private final RewritableKey assignmentKey;
   private final Executor executor;
   private final Executor lookupExecutor;
 
@@ -36,13 +39,15 @@ public class FleetStore {
    */
   public FleetStore(ObjectStore store, Executor executor, Executor lookupExecutor) {
     this.store = store;
+    leaseKey = new RewritableKey(store, PlannerLease.KEY);
+    assignmentKey = new RewritableKey(store, SavedAssignment.KEY);
     this.executor = executor;
     this.lookupExecutor = lookupExecutor;
   }
 
   CompletableFuture<Optional<SavedAssignment>> readSavedAssignment() {
     return supplyAsync(
-        () -> store.get(SavedAssignment.KEY).flatMap(this::decodeSavedAssignment), executor);
+        () -> assignmentKey.readObject().flatMap(this::decodeSavedAssignment), executor);
   }
 
   /** Decoding the rates may take seconds, so it runs on the executor. */
@@ -64,7 +69,7 @@ public class FleetStore {
   }
 
   CompletableFuture<PlannerLease> readLease() {
-    return supplyAsync(() -> PlannerLease.parse(store.get(PlannerLease.KEY)), executor);
+    return supplyAsync(() -> PlannerLease.parse(leaseKey.readObject()), executor);
   }
 
   CompletableFuture<Void> writeLease(PlannerLease lease) {

@@ -28,12 +28,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The part of the reader that holds the lease. It restores the saved assignment, answers reports,
  * probes silent members and saves the assignment. {@link Planner} decides what that contains.
  */
 final class PlannerStateMachine extends StateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannerStateMachine.class);
+
+  /** Also the time between takeovers among readers that cannot reach each other at all. */
+  private static final int ISOLATION_TIMEOUT_TICKS = 5 * MESSAGE_TIMEOUT_TICKS;
+
   private static final int MAX_CHANGE_COUNT = 2048;
   private static final int MAX_SUSPECTS_PER_REPLY = 4;
 
@@ -57,6 +64,8 @@ final class PlannerStateMachine extends StateMachine {
   private Assignment savedAssignment = Assignment.EMPTY;
   private boolean isStopping;
   private long saveTick;
+  private long lastPeerReportTick;
+  private boolean hasRefusedRenewal;
   private long changeId;
   private long saveId;
   private Iterator<SegmentVersion> unscannedVersions = Collections.emptyIterator();
@@ -124,6 +133,9 @@ final class PlannerStateMachine extends StateMachine {
 
   /** Returns null until the planner has an assignment. */
   @Nullable PlanMessage answerReport(ReportMessage report) {
+    if (!report.status().member().equals(self)) {
+      lastPeerReportTick = tickCount;
+    }
     if (recordingPlanner != null) {
       recordingPlanner.recordReport(report.status(), report.load());
       recordingPlanner.recordLoadingSegments(report.status().member(), report.loadingSegments());
@@ -175,13 +187,26 @@ final class PlannerStateMachine extends StateMachine {
               PlannerLease update = lease.findUpdate(registration, null, scheduler.getWallMillis());
               if (isHeldByOther(lease)) {
                 stopped.complete(null);
-              } else if (update != null && (planner == null || planner.hasMajority())) {
-                // A planner that reaches few members lets its lease expire, so they can replace it.
+              } else if (update != null && (lease.holder() == null || isReachable())) {
                 return store.writeLease(update);
+              } else if (update != null && !hasRefusedRenewal) {
+                hasRefusedRenewal = true;
+                LOGGER.warn(
+                    "Letting the planner's lease expire, because other readers cannot reach {}",
+                    self.address());
               }
               return CompletableFuture.allOf();
             },
             scheduler);
+  }
+
+  /**
+   * Returns whether the reader that requests a renewal is the one at fault. That reader may be no
+   * member yet, so a planner needs a report from some other reader as well as a majority.
+   */
+  private boolean isReachable() {
+    return (planner == null || planner.hasMajority())
+        && tickCount - lastPeerReportTick < ISOLATION_TIMEOUT_TICKS;
   }
 
   private boolean isHeldByOther(PlannerLease lease) {

@@ -6,7 +6,6 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.TICK;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.cache.LoadProgress;
 import io.roost.protocol.ErrorCode;
@@ -24,6 +23,7 @@ import io.roost.protocol.placement.RangeLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
+import io.roost.reader.fleet.planner.MemberStatus;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
@@ -211,32 +211,48 @@ final class MemberStateMachineTest {
     assertThat(contestLease(/* answersProbes= */ false)).isEqualTo(Registration.of(PEER));
   }
 
-  /** A known issue: see journal/bugs/unreachable-planner-keeps-lease.md. */
   @Test
-  void expectedFailureAPlannerLosesItsLeaseIfOnlyItsProbesArrive() {
-    Registration holder = contestLease(/* answersProbes= */ true);
-
-    assertThat(holder).isIn(Registration.of(SELF), Registration.of(PEER));
-    assertThatThrownBy(() -> assertThat(holder).isEqualTo(Registration.of(PEER)))
-        .isInstanceOf(AssertionError.class);
+  void aPlannerLosesItsLeaseIfOnlyItsProbesArrive() {
+    assertThat(contestLease(/* answersProbes= */ true)).isEqualTo(Registration.of(PEER));
   }
 
-  /** A known issue: see journal/bugs/minio-bit-rot-blocks-planner.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlannerKeepsItsLeaseFromAJoiningReaderOnlyIfAnotherReports(boolean receivesReports) {
+    Member joiner = new Member("joiner", new HostPort("localhost", 4), 4, "");
+    assignment = Assignment.createDefault(List.of(SELF), 1 << 30);
+    runTicks(1000);
+    reportError = ErrorCode.READER_UNAVAILABLE;
+    assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
+    reportError = null;
+    store.addRegistration(Registration.of(PEER)).join();
+    var status = new MemberStatus(PEER, false, false, 1 << 30, 0, List.of());
+    for (int attempt = 0; attempt < 40; attempt++) {
+      if (receivesReports) {
+        var _ =
+            driver.handleReport(
+                new ReportMessage(status, LoadReport.EMPTY, List.of(), 0, List.of(), 1));
+      }
+      tryTakeLease(joiner);
+    }
+
+    assertThat(store.readLease().join().holder())
+        .isEqualTo(Registration.of(receivesReports ? SELF : joiner));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {PlannerLease.KEY, SavedAssignment.KEY})
-  void expectedFailureAnUnreadableKeyDoesNotPreventPlanning(String key) {
+  void anUnreadableKeyDoesNotPreventPlanning(String key) {
+    backend.put("members/store-id", new byte[1], WriteCondition.NONE);
+    SavedRates.writeHotSegment(backend, "hot");
     damagedKey = key;
     reportError = ErrorCode.READER_UNAVAILABLE;
-    runTicks(70_000);
-    boolean hasSavedAssignment = backend.get(SavedAssignment.KEY).isPresent();
+    runTicks(15_000);
 
     assertThat(damagedReadCount).isPositive();
-    damagedKey = null;
-    runTicks(10_000);
+    assertThat(damagedKey).as("the key that was not overwritten").isNull();
     assertThat(driver.isPlanner()).isTrue();
-    assertThat(backend.get(SavedAssignment.KEY)).isPresent();
-    assertThatThrownBy(() -> assertThat(hasSavedAssignment).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(driver.isJoined()).isTrue();
   }
 
   @Test
@@ -402,20 +418,25 @@ final class MemberStateMachineTest {
     reportError = null;
 
     for (int attempt = 0; attempt < 20; attempt++) {
-      PlannerLease update =
-          store
-              .readLease()
-              .join()
-              .findUpdate(
-                  Registration.of(PEER),
-                  Registration.of(SELF),
-                  new VirtualScheduler().getWallMillis());
-      if (update != null) {
-        store.writeLease(update).join();
-      }
-      runTicks(500);
+      tryTakeLease(PEER);
     }
     return store.readLease().join().holder();
+  }
+
+  /** Acts for half a second as a {@code reader} that cannot reach this one. */
+  private void tryTakeLease(Member reader) {
+    PlannerLease update =
+        store
+            .readLease()
+            .join()
+            .findUpdate(
+                Registration.of(reader),
+                Registration.of(SELF),
+                new VirtualScheduler().getWallMillis());
+    if (update != null) {
+      store.writeLease(update).join();
+    }
+    runTicks(500);
   }
 
   private void assertTakesLeaseAfter(long minMillis) {

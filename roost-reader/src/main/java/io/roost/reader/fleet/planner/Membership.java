@@ -40,6 +40,7 @@ final class Membership {
 
     int ageTicks;
     int silentTicks;
+    int ticksSinceReport;
     int staleTicks;
     final Set<Long> witnesses = new HashSet<>();
 
@@ -90,6 +91,7 @@ final class Membership {
     Entry entry = recordContact(status.member(), status.isDraining());
     entry.member = status.member();
     entry.status = status;
+    entry.ticksSinceReport = 0;
     entry.isOnlyProbed = false;
     entry.hasBeenWarm = status.warmTopologyId() != 0;
     for (long incarnation : status.unreachableIncarnations()) {
@@ -129,6 +131,7 @@ final class Membership {
     for (Entry entry : entries.values()) {
       entry.ageTicks++;
       entry.silentTicks++;
+      entry.ticksSinceReport++;
       entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
     }
     // A store that fails or throttles several readers would fail their successors too.
@@ -141,7 +144,7 @@ final class Membership {
     }
     // The more members are silent, the likelier is an overload or an isolated planner.
     int removalTicks =
-        !hasMajority()
+        !hasMajority(Entry::isSuspect)
             ? 2 * WARM_TIMEOUT_TICKS
             : suspectCount > Math.max(2, entries.size() / 10)
                 ? MULTIPLE_REMOVAL_TICKS
@@ -156,10 +159,16 @@ final class Membership {
                 || (entry.silentTicks >= removalTicks && entry.witnesses.size() >= witnessCount));
   }
 
-  /** Returns whether over half of the members answer, or all but one. */
-  boolean hasMajority() {
-    int suspectCount = listSuspects().size();
-    return suspectCount <= 1 || 2 * suspectCount < entries.size();
+  /** Returns whether over half of the members, or all but one, are not missing. */
+  private boolean hasMajority(Predicate<Entry> isMissing) {
+    int missingCount = listMembers(isMissing).size();
+    return missingCount <= 1 || 2 * missingCount < entries.size();
+  }
+
+  /** A member that only answers probes gets no plans, so it counts as missing. */
+  boolean hasReportingMajority() {
+    return hasMajority(
+        entry -> entry.isSuspect() || entry.ticksSinceReport >= MESSAGE_TIMEOUT_TICKS);
   }
 
   /** Returns whether over half of the members of {@code serving} are alive and warm. */

@@ -252,7 +252,7 @@ public final class Planner {
   }
 
   public boolean hasMajority() {
-    return membership.hasMajority();
+    return membership.hasReportingMajority();
   }
 
   /** Updates the assignment, and returns the rates that readers need at once. */
