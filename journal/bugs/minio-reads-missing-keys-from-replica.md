@@ -1,8 +1,14 @@
-# Production reads the keys that a writer creates on its MinIO replica (open)
+# Production read the keys that a writer created on its MinIO replica
 
 I found it while repeating the script of [a replica's forwarded updates](replica-forwards-to-original.md). MinIO answers the GET of a missing key from its replication target. A writer on the replica creates history records that the original lacks,
-so production's `@latest` checks got `corrupt_data`, saying that a later version exists: once in each of four runs of 40 s. No id was lost in those runs.
+so production's `@latest` checks got `corrupt_data`, saying that a later version exists. Production could also take the replica's abort records for its own, and refuse a load.
 
-By reading only, production could also take the replica's abort records and load keys for its own, and so refuse or skip a load.
+MinIO does not pass on a request that has the header `X-Minio-Source-Proxy-Request`, by which its sites avoid a loop. Every GET of a whole key now has it.
 
-Such a store breaks the assumption that a missing key reads as missing. No fix was attempted. Confirming each unexpected key by a listing, which MinIO does not pass on, would be exact. It has no test yet.
+- Confirming each unexpected key by a listing would cost a round trip, and every caller would have to know which keys it expects.
+- `mc replicate update --proxy disable` has the same effect, but leaves the default unsafe.
+- A reader's ranged reads go without it. They name an immutable object and verify its checksums, so a replica's bytes are as good.
+
+Cost: 37 bytes a request. A key that the original has lost now reads as missing, even if the replica has it.
+
+Test: `MinioReplicaTest`, whose server imitates MinIO, because setting up replication needs `mc`.

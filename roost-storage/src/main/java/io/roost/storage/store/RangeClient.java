@@ -109,7 +109,8 @@ final class RangeClient implements AutoCloseable {
    */
   StoredObject readObject(String key, @Nullable String knownEtag) {
     String condition = knownEtag == null ? "" : "If-None-Match: " + knownEtag + "\r\n";
-    try (Exchange exchange = startExchange(key, condition, false, Exchange::receiveObject)) {
+    String headers = S3Clients.NO_REPLICA_HEADER + ": false\r\n" + condition;
+    try (Exchange exchange = startExchange(key, headers, false, Exchange::receiveObject)) {
       return Objects.requireNonNull(exchange.object);
     }
   }

@@ -47,6 +47,12 @@ final class S3Clients {
 
   static final long TIMEOUT_NANOS_PER_BYTE = 1000;
 
+  /**
+   * With any value, this header keeps MinIO from answering the GET of a missing key from its
+   * replication target, where another publisher may have created it. Other stores ignore it.
+   */
+  static final String NO_REPLICA_HEADER = "X-Minio-Source-Proxy-Request";
+
   /** Aliases such as those of Outposts, which have their own authentication schemes. */
   private static final Pattern SPECIAL_BUCKET = Pattern.compile(".*--[a-z]+-s3");
 

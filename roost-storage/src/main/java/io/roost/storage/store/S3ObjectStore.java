@@ -490,7 +490,7 @@ final class S3ObjectStore implements ObjectStore {
     return GetObjectRequest.builder()
         .bucket(bucket)
         .key(toAbsoluteKey(key))
-        .overrideConfiguration(createOverrides(bodyLength));
+        .overrideConfiguration(createOverrides(bodyLength).toBuilder().putHeader(S3Clients.NO_REPLICA_HEADER, "false").build());
   }
 
   private ListObjectsV2Request.Builder createList(String prefix) {
