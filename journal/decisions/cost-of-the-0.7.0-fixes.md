@@ -12,7 +12,7 @@ The fixes were timed together, against 0.6.0 (932d20be), alternating, three runs
 | Removal acknowledged | 1.41, 1.38, 1.38 | **1.60, 1.62, 1.58** | 1.5 |
 | Addition on every reader | 2.45, 2.42, 2.46 | **2.52, 2.54, 2.51** | 2.5 |
 
-The likely cause is the two round trips of [the confirmation of the store](../bugs/bound-load-commits-in-another-store.md). A response need not wait for a pointer read that returned a known ETag; that was not tried.
+The likely cause is the two round trips of [the confirmation of the store](../bugs/bound-load-commits-in-another-store.md). They no longer wait for a pointer read that returned a known ETag.
 
 ## Checks through a restart of all readers
 

@@ -56,8 +56,29 @@ import software.amazon.awssdk.http.SdkHttpResponse;
  * no such hook. The requests that the check makes on its thread use that connection. Thread-safe.
  */
 final class ConnectionCheckingHttpClient implements SdkHttpClient {
-  private static final ScopedValue<ManagedHttpClientConnection> CONNECTION_UNDER_CHECK =
+  private static final ScopedValue<ConnectionUnderCheck> CONNECTION_UNDER_CHECK =
       ScopedValue.newInstance();
+
+  /** The greatest number of requests of one check. */
+  static final int MAX_CHECK_REQUEST_COUNT = 2;
+
+  private static final class ConnectionUnderCheck {
+    final ManagedHttpClientConnection connection;
+    boolean isClosedByServer;
+
+    ConnectionUnderCheck(ManagedHttpClientConnection connection) {
+      this.connection = connection;
+    }
+
+    /** A timeout must not count as a lack of keep-alive, which lets requests skip their check. */
+    void checkOpen() throws IOException {
+      if (!connection.isOpen()) {
+        throw isClosedByServer
+            ? new ClosedByServerException()
+            : new IOException("the connection failed during its check");
+      }
+    }
+  }
 
   /** The connection closed during its check, as every one does at a server without keep-alive. */
   private static final class ClosedByServerException extends IOException {
@@ -185,8 +206,9 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
       var managed = (ManagedHttpClientConnection) connection;
       Socket socket = managed.getSocket();
       if (!checkedSockets.contains(socket) && context.getAttribute(SKIP_CHECK_ATTRIBUTE) == null) {
+        var underCheck = new ConnectionUnderCheck(managed);
         try {
-          if (ScopedValue.where(CONNECTION_UNDER_CHECK, managed).call(check::getAsBoolean)) {
+          if (ScopedValue.where(CONNECTION_UNDER_CHECK, underCheck).call(check::getAsBoolean)) {
             checkedSockets.add(socket);
           }
         } catch (StoreException failure) {
@@ -195,9 +217,7 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
             throw failure;
           }
         }
-        if (!connection.isOpen()) {
-          throw new ClosedByServerException();
-        }
+        underCheck.checkOpen();
         consecutiveCloseCount.set(0);
       }
       return super.execute(request, connection, callback, context);
@@ -248,13 +268,12 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
   }
 
   /** A GET of a small object. */
-  private record CheckRequest(SdkHttpRequest request, ManagedHttpClientConnection connection)
+  private record CheckRequest(SdkHttpRequest request, ConnectionUnderCheck underCheck)
       implements ExecutableHttpRequest {
     @Override
     public HttpExecuteResponse call() throws IOException {
-      if (!connection.isOpen()) {
-        throw new ClosedByServerException();
-      }
+      underCheck.checkOpen();
+      ManagedHttpClientConnection connection = underCheck.connection;
       var executor = new HttpRequestExecutor();
       var context = HttpCoreContext.create();
       ClassicHttpRequest converted = convertRequest(request);
@@ -265,6 +284,7 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
             new ByteArrayInputStream(
                 entity == null ? new byte[0] : EntityUtils.toByteArray(entity));
         if (!executor.keepAlive(converted, response, connection, context)) {
+          underCheck.isClosedByServer = true;
           abort();
         }
         return convertResponse(response, AbortableInputStream.create(body));
@@ -276,7 +296,7 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
 
     @Override
     public void abort() {
-      connection.close(CloseMode.IMMEDIATE);
+      underCheck.connection.close(CloseMode.IMMEDIATE);
     }
   }
 }

@@ -23,6 +23,9 @@ import software.amazon.awssdk.utils.AttributeMap;
  * observe. So an upload's idle timeout adds the expected transfer time of its body: twice what the
  * last large upload took per byte, within 1 to 60 s per MB. One that timed out counts too, so the
  * timeout doubles until it suits the link.
+ *
+ * <p>The requests that check a connection have their own timeouts. That of the request which waits
+ * for them starts anew after each.
  */
 final class IdleTimeoutHttpClient implements SdkHttpClient {
   private static final long MAX_NANOS_PER_BYTE = 60_000;
@@ -34,6 +37,8 @@ final class IdleTimeoutHttpClient implements SdkHttpClient {
   private static final long COMPLETION_NANOS_PER_BYTE = 1_250_000;
 
   private static final int CHECKS_PER_TIMEOUT = 10;
+
+  private static final ScopedValue<Exchange> CALLING_EXCHANGE = ScopedValue.newInstance();
 
   /** The SDK closes only the HTTP clients that it builds itself. */
   record Factory(Function<AttributeMap, SdkHttpClient> delegate, Duration timeout)
@@ -79,6 +84,8 @@ final class IdleTimeoutHttpClient implements SdkHttpClient {
     private final boolean isPut;
     private volatile long progressNanos;
     private volatile boolean isTimedOut;
+    private volatile boolean isWaitingForCheck;
+    private long startNanos;
 
     Exchange(HttpExecuteRequest original) {
       bodyLength =
@@ -94,10 +101,26 @@ final class IdleTimeoutHttpClient implements SdkHttpClient {
 
     @Override
     public HttpExecuteResponse call() throws IOException {
-      long startNanos = System.nanoTime();
+      if (!CALLING_EXCHANGE.isBound()) {
+        return sendRequest();
+      }
+      Exchange waiting = CALLING_EXCHANGE.get();
+      waiting.isWaitingForCheck = true;
+      try {
+        return sendRequest();
+      } finally {
+        waiting.startNanos = System.nanoTime();
+        waiting.progressNanos = waiting.startNanos;
+        waiting.isWaitingForCheck = false;
+      }
+    }
+
+    private HttpExecuteResponse sendRequest() throws IOException {
+      startNanos = System.nanoTime();
       boolean isSuccessful = false;
       try {
-        HttpExecuteResponse response = runWithTimeout(request::call);
+        HttpExecuteResponse response =
+            runWithTimeout(() -> ScopedValue.where(CALLING_EXCHANGE, this).call(request::call));
         isSuccessful = response.httpResponse().isSuccessful();
         var observed = HttpExecuteResponse.builder().response(response.httpResponse());
         response
@@ -180,7 +203,8 @@ final class IdleTimeoutHttpClient implements SdkHttpClient {
 
     private void abortIfIdle() {
       long nanosPerByte = isPut ? uploadNanosPerByte : COMPLETION_NANOS_PER_BYTE;
-      if (System.nanoTime() - progressNanos >= timeoutNanos + bodyLength * nanosPerByte) {
+      if (!isWaitingForCheck
+          && System.nanoTime() - progressNanos >= timeoutNanos + bodyLength * nanosPerByte) {
         isTimedOut = true;
         request.abort();
       }

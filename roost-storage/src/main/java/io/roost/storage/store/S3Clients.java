@@ -170,8 +170,12 @@ final class S3Clients {
         rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
       }
     }
+    Duration checkTimeout =
+        timeout.multipliedBy(
+            checksConnections ? ConnectionCheckingHttpClient.MAX_CHECK_REQUEST_COUNT : 0);
     var opened =
-        new S3ObjectStore(client, rangeClient, credentials, location, timeout, isForPolling);
+        new S3ObjectStore(
+            client, rangeClient, credentials, location, timeout, checkTimeout, isForPolling);
     store.set(opened);
     return opened;
   }

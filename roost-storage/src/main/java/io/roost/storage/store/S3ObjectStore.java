@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -21,10 +23,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
@@ -62,11 +66,12 @@ final class S3ObjectStore implements ObjectStore {
   private final StoreLocation location;
   private final String bucket;
   private final Duration requestTimeout;
+  private final Duration checkTimeout;
   private final boolean isForPolling;
 
   /**
    * Ranged reads use {@code rangeClient} unless it is null, and with {@code isForPolling} so do
-   * others.
+   * others. A call may take {@code checkTimeout} longer, for the check of a new connection.
    */
   S3ObjectStore(
       S3Client client,
@@ -74,7 +79,9 @@ final class S3ObjectStore implements ObjectStore {
       StoreCredentials credentials,
       StoreLocation location,
       Duration requestTimeout,
+      Duration checkTimeout,
       boolean isForPolling) {
+    this.checkTimeout = checkTimeout;
     this.isForPolling = isForPolling;
     this.rangeClient = rangeClient;
     this.client = client;
@@ -130,12 +137,23 @@ final class S3ObjectStore implements ObjectStore {
                       lengthListener.accept(
                           Objects.requireNonNullElse(response.contentLength(), Long.MAX_VALUE));
                     }
-                    return ResponseTransformer.<GetObjectResponse>toBytes()
-                        .transform(response, body);
+                    return readBody(response, body);
                   });
           var reply = S3Replies.checkResult(object.response());
           return new StoredObject(object.asByteArrayUnsafe(), reply.eTag(), reply.lastModified());
         });
+  }
+
+  /** Keeps a slow body from using {@link #checkTimeout}, since another connection may be fast. */
+  private ResponseBytes<GetObjectResponse> readBody(
+      GetObjectResponse response, AbortableInputStream body) throws Exception {
+    Future<?> timer =
+        S3Clients.TIMER.schedule(body::abort, requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
+    try {
+      return ResponseTransformer.<GetObjectResponse>toBytes().transform(response, body);
+    } finally {
+      timer.cancel(false);
+    }
   }
 
   private ConditionalRead readObject(
@@ -490,7 +508,10 @@ final class S3ObjectStore implements ObjectStore {
     return GetObjectRequest.builder()
         .bucket(bucket)
         .key(toAbsoluteKey(key))
-        .overrideConfiguration(createOverrides(bodyLength).toBuilder().putHeader(S3Clients.NO_REPLICA_HEADER, "false").build());
+        .overrideConfiguration(
+            createOverrides(bodyLength).toBuilder()
+                .putHeader(S3Clients.NO_REPLICA_HEADER, "false")
+                .build());
   }
 
   private ListObjectsV2Request.Builder createList(String prefix) {
@@ -503,7 +524,7 @@ final class S3ObjectStore implements ObjectStore {
 
   private AwsRequestOverrideConfiguration createOverrides(long bodyLength) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(S3Clients.extendTimeout(requestTimeout, bodyLength))
+        .apiCallTimeout(S3Clients.extendTimeout(requestTimeout, bodyLength).plus(checkTimeout))
         .build();
   }
 

@@ -141,8 +141,9 @@ public record StoreLocation(
 
   /**
    * As {@link #open(int, Duration)}, but a connection carries no request before {@code check} has
-   * run. The GETs that {@code check} makes on its thread use that connection. It throws to refuse
-   * the connection, and returns false to run again before the connection's next request.
+   * run. The GETs that {@code check} makes on its thread use that connection, and up to two have a
+   * {@code requestTimeout} of their own. It throws to refuse the connection, and returns false to
+   * run again before the connection's next request.
    *
    * <p>Not checked are the shards of a test store, Outposts aliases, connections to an HTTP proxy,
    * and those of a server without keep-alive.

@@ -40,8 +40,10 @@ class MinioReplicaTest {
   }
 
   private static void sendResponse(HttpExchange exchange) throws IOException {
-    boolean readsReplica = !exchange.getRequestHeaders().containsKey("X-Minio-Source-Proxy-Request");
-    byte[] body = (readsReplica ? "value" : "<Error><Code>NoSuchKey</Code></Error>").getBytes(UTF_8);
+    boolean readsReplica =
+        !exchange.getRequestHeaders().containsKey("X-Minio-Source-Proxy-Request");
+    byte[] body =
+        (readsReplica ? "value" : "<Error><Code>NoSuchKey</Code></Error>").getBytes(UTF_8);
     try (exchange) {
       exchange.getResponseHeaders().add("ETag", "\"1\"");
       exchange.getResponseHeaders().add("Last-Modified", "Sun, 10 Jan 2027 00:00:00 GMT");

@@ -64,7 +64,8 @@ public final class WriterServer implements AutoCloseable {
     this.limiter = limiter;
     storeIdentity = new StoreIdentity(store);
     var loadStore =
-        new IdentityCheckingStore(new HedgedStore(store, new RequestHedger()), storeIdentity);
+        new IdentityCheckingStore(
+            new HedgedStore(store, new RequestHedger()), storeIdentity, System::nanoTime);
     publisher = new Publisher(loadStore);
     admission = new LoadAdmission(settings.maxLoadCount());
     metrics = new WriterMetrics(admission);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -18,6 +20,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +74,58 @@ class IdentityCheckingStoreTest {
 
       assertThat(sendRequest(server, "PUT", "?mode=add&load_id=y", "8", store)).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aReadOfAKnownPointerWaitsForNoConfirmation() {
+    var confirmationCount = new AtomicInteger();
+    var nanos = new AtomicLong();
+    var identity = new StoreIdentity(target);
+    identity.refreshIds();
+    var store =
+        new IdentityCheckingStore(
+            new InterceptingObjectStore(target) {
+              @Override
+              protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+                confirmationCount.addAndGet(key.equals("guard/conditions") ? 1 : 0);
+                return request.get();
+              }
+            },
+            identity,
+            nanos::get);
+    String key = Pointer.getKey("a");
+    IntSupplier readAndCount =
+        () -> {
+          assertThat(store.get(key)).isPresent();
+          store.checkSegment("a", null);
+          return confirmationCount.get();
+        };
+
+    assertThat(readAndCount.getAsInt()).isEqualTo(1);
+    assertThat(readAndCount.getAsInt()).isEqualTo(1);
+    store.put(key, new byte[1], WriteCondition.NONE);
+    assertThat(readAndCount.getAsInt()).isEqualTo(2);
+    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    assertThat(readAndCount.getAsInt()).isEqualTo(3);
+  }
+
+  @Test
+  void anEqualPointerOfACopyIsNotReplaced() {
+    ObjectStore endpoint = createEndpoint();
+    var identity = new StoreIdentity(endpoint);
+    identity.refreshIds();
+    String storeId = identity.selectId(null);
+    var store = new IdentityCheckingStore(endpoint, identity, () -> 0);
+    String key = Pointer.getKey("a");
+    byte[] content = store.get(key).orElseThrow().content();
+    store.checkSegment("a", storeId);
+    ObjectStore copy = createStore(60);
+    String etag = copy.put(key, content, WriteCondition.NONE);
+    target = copy;
+
+    assertThat(store.get(key).orElseThrow().etag()).isEqualTo(etag);
+    assertThatThrownBy(() -> store.put(key, new byte[1], WriteCondition.ifMatch(etag)))
+        .hasMessageContaining("no longer leads");
   }
 
   /** An HTTP balancer sends the requests of one connection to different stores. */
