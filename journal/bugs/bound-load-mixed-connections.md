@@ -25,9 +25,13 @@ Cost, counted and not timed:
 - A writer's ranged reads use the SDK instead of `RangeClient`, whose connections are not checked.
 - A restart resets the clients' connections and the metrics. Deleting or rewriting either key causes one too.
 
+Commands that publish, collect, repair, back up, cancel or change a policy use `StorePin` too, and fail when it refuses a connection. They check only the origin, with one GET: most of their connections are new,
+and a store that ignores conditions rewrites the probe key, which would replace the message that says so. So a command does not tell a disk snapshot apart. A corrupt origin is not pinned, because the publish replaces it.
+
 Still open:
 
-- Readers and commands. A reader needs the check in `RangeClient`, where it would delay the first read of each connection, and a restart would empty its cache. Commands could use `StorePin` as it is, at two GETs for most of their requests; I had no time to test that with backups and restores.
+- Readers. A reader needs the check in `RangeClient`, where it would delay the first read of each connection, and a restart would empty its cache.
+- `restore`, whose store has no identity yet, `rebuild-catalog`, which uses `RangeClient`, and the commands that only read.
 - An HTTP proxy or balancer can send the requests of one connection to different stores, and without keep-alive no check can precede a request. Connections through `HTTPS_PROXY` and to the shards of a test store are not checked.
 - A store has no identity before its first publish.
 

@@ -11,12 +11,15 @@ import io.roost.storage.StorePin;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreLocation;
 import io.roost.storage.store.WriteCondition;
 import io.roost.writer.service.RestartingWriter;
 import io.roost.writer.service.WriterSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,6 +27,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +48,7 @@ class MixedConnectionsTest {
   @AutoClose private ObjectStore stagingStore;
   @AutoClose private ServerSocket proxy;
   private volatile TestStore target;
+  private volatile boolean switchesAfterConnection;
   private StoreLocation location;
 
   @BeforeEach
@@ -115,6 +120,32 @@ class MixedConnectionsTest {
     }
   }
 
+  @Test
+  void aCommandChangesOnlyTheStoreOfItsFirstConnection(@TempDir Path directory) throws Exception {
+    List<ObjectSummary> stagingObjects = stagingStore.listPage("", "", "").objects();
+    switchesAfterConnection = true;
+    Path input = Files.writeString(directory.resolve("ids.txt"), "7\n");
+    String endpoint = "http://127.0.0.1:" + proxy.getLocalPort();
+    String[] arguments = {
+      "publish", "a", "--add", input.toString(), "--store", "s3://bucket", "--endpoint", endpoint
+    };
+    var errors = new StringWriter();
+
+    int exitCode =
+        Main.createCommandLine(arguments).setErr(new PrintWriter(errors)).execute(arguments);
+
+    assertThat(stagingStore.listPage("", "", "").objects()).isEqualTo(stagingObjects);
+    if (exitCode == 0) {
+      try (var publisher = new Publisher(productionStore)) {
+        String key = publisher.readPointer("a").getData().getObjectKey();
+        assertThat(productionStore.get(key)).isPresent();
+        assertThat(publisher.readVersion("a")).isEqualTo(2);
+      }
+    } else {
+      assertThat(errors.toString()).contains("another store");
+    }
+  }
+
   private boolean canReadVersion(RestartingWriter writer) throws InterruptedException {
     try {
       return sendRequest(createRequest(writer, "a/version")) == 200;
@@ -165,6 +196,9 @@ class MixedConnectionsTest {
         Socket client = proxy.accept();
         proxiedSockets.add(client);
         var server = new Socket(InetAddress.getLoopbackAddress(), target.getEndpoint().getPort());
+        if (switchesAfterConnection) {
+          target = staging;
+        }
         Thread.startVirtualThread(() -> copyBytes(client, server));
         Thread.startVirtualThread(() -> copyBytes(server, client));
       }

@@ -3,8 +3,11 @@ package io.roost.storage;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreLocation;
+import io.roost.storage.store.StoredObject;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 
@@ -48,17 +51,31 @@ public final class StorePin {
     }
   }
 
+  /**
+   * As {@link #checkConnection}, with one request, for a command. It does not tell a disk snapshot
+   * apart.
+   */
+  public boolean checkOrigin(ObjectStore connection) {
+    return checkKey(connection, RestoreGuard.ORIGIN_KEY);
+  }
+
   /** Returns once a connection has been refused. */
   public void awaitOtherStore() throws InterruptedException {
     otherStoreLatch.await();
   }
 
-  /** Returns whether {@code key} exists. */
+  /** Returns whether {@code key} is pinned. */
   private boolean checkKey(ObjectStore connection, String key) {
     // Before the request, whose response may be older than the first publish.
     boolean wasPinned = pinnedVersionsByKey.containsKey(key);
-    String version =
-        connection.get(key).map(object -> object.etag() + object.lastModified()).orElse(null);
+    Optional<StoredObject> stored = connection.get(key);
+    // The next publish replaces a corrupt origin key.
+    if (!wasPinned
+        && key.equals(RestoreGuard.ORIGIN_KEY)
+        && stored.map(StoreIdentity::decodeNonces).filter(List::isEmpty).isPresent()) {
+      return false;
+    }
+    String version = stored.map(object -> object.etag() + object.lastModified()).orElse(null);
     if (version == null
         ? wasPinned
         : !version.equals(pinnedVersionsByKey.computeIfAbsent(key, _ -> version))) {

@@ -6,6 +6,7 @@ import io.roost.bitmap.IdSet;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreException;
+import io.roost.storage.store.WriteCondition;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -28,5 +29,16 @@ class StorePinTest extends StorageFixture {
     assertThat(pin.checkConnection(connection)).isTrue();
 
     assertThat(probeCount).hasValue(1);
+  }
+
+  @Test
+  void aCorruptOriginKeyIsNotPinned() {
+    store.put(RestoreGuard.ORIGIN_KEY, new byte[1], WriteCondition.NONE);
+    var pin = new StorePin();
+    assertThat(pin.checkOrigin(store)).isFalse();
+
+    publisher.publishSegment("a", IdSet.of(1));
+
+    assertThat(pin.checkOrigin(store)).isTrue();
   }
 }

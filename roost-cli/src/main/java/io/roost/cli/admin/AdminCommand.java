@@ -41,7 +41,7 @@ public abstract class AdminCommand implements Callable<Integer> {
   protected abstract int executeCommand(ObjectStore store);
 
   protected ObjectStore openStore() {
-    return storeOptions.openStore();
+    return storeOptions.openPinnedStore();
   }
 
   @Override

@@ -21,6 +21,12 @@ final class ListCommand extends AdminCommand {
   @Option(names = "--include-deleted", description = "List deleted segments too.")
   boolean includeDeleted;
 
+  /** This only reads, and must work without the origin key. */
+  @Override
+  protected ObjectStore openStore() {
+    return storeOptions.openStore();
+  }
+
   @Override
   protected int executeCommand(ObjectStore store) {
     checkNoRunningRestore(store);

@@ -34,6 +34,12 @@ final class RestoreCommand extends AdminCommand {
       description = "Finish without the segments that are damaged in the backup.")
   boolean skipsDamaged;
 
+  /** The store has no origin key to pin until the restore ends. */
+  @Override
+  protected ObjectStore openStore() {
+    return storeOptions.openStore();
+  }
+
   @Override
   protected int executeCommand(ObjectStore store) {
     Restore.Report report;

@@ -17,6 +17,12 @@ final class VerifyCommand extends AdminCommand {
   @Parameters(paramLabel = "NAME", description = "The segments to check. Default: all.")
   List<String> segments = new ArrayList<>();
 
+  /** An unreadable origin key is one of the problems to report. */
+  @Override
+  protected ObjectStore openStore() {
+    return storeOptions.openStore();
+  }
+
   @Override
   protected int executeCommand(ObjectStore store) {
     checkNoRunningRestore(store);

@@ -6,6 +6,7 @@ import io.roost.devstore.cluster.LocalCluster;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.DescriptorLimit;
+import io.roost.storage.StorePin;
 import io.roost.storage.catalog.CatalogTable;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ProxyHttpService;
@@ -70,6 +71,15 @@ public final class StoreOptions {
 
   public ObjectStore openStore() {
     return getLocation().open();
+  }
+
+  /** As {@link #openStore}, restricted to the first store that the endpoint leads to. */
+  public ObjectStore openPinnedStore() {
+    return getLocation()
+        .openWithConnectionCheck(
+            StoreLocation.DEFAULT_MAX_CONNECTIONS,
+            StoreLocation.DEFAULT_REQUEST_TIMEOUT,
+            new StorePin()::checkOrigin);
   }
 
   /** Returns the size of the connection pool for a process that may rebuild a large catalog. */
