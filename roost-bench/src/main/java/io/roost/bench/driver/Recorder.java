@@ -13,7 +13,7 @@ import io.roost.protocol.RoostException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,9 +29,10 @@ final class Recorder {
   private final List<Interval> seconds;
   private final Interval idlePeriod = Interval.createEmpty();
   private final Interval discarded = Interval.createEmpty();
-  private final Map<Timing, Histogram> timings = new ConcurrentHashMap<>();
-  private final Map<Outcome, Long> outcomes = new ConcurrentHashMap<>();
-  private final Map<Outcome, Long> measuredOutcomes = new ConcurrentHashMap<>();
+  private final Map<Timing, Histogram> timings = new ConcurrentSkipListMap<>();
+  // Lock-free, as the metrics of an Interval are.
+  private final Map<Outcome, Long> outcomes = new ConcurrentSkipListMap<>();
+  private final Map<Outcome, Long> measuredOutcomes = new ConcurrentSkipListMap<>();
   private final List<Window> windows = new CopyOnWriteArrayList<>();
   private final List<String> problems = new CopyOnWriteArrayList<>();
 

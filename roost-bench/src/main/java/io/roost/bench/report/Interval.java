@@ -4,6 +4,7 @@ import io.roost.bench.workload.CheckKind;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,9 @@ public record Interval(
         createHistogram(),
         createHistogram(),
         createHistogram(),
-        new ConcurrentHashMap<>(),
+        // Every late or slow check updates it, and a ConcurrentHashMap would take a lock for that.
+        // On busy cores its holder is preempted, and all drivers fall further behind.
+        new ConcurrentSkipListMap<>(),
         new ConcurrentHashMap<>());
   }
 
