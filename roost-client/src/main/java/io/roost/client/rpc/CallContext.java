@@ -1,11 +1,12 @@
 package io.roost.client.rpc;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.roost.client.AttemptListener;
 import io.roost.protocol.RequestClass;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -41,16 +42,24 @@ public final class CallContext {
         attemptListener,
         maxOutageNanos,
         System::nanoTime,
-        CallContext::scheduleTask,
+        createTimer(),
         () -> ThreadLocalRandom.current().nextLong());
   }
 
-  /** Rounds the due time up, so that the retries of an overload share the timer's wake-ups. */
-  private static void scheduleTask(Runnable task, long delayNanos) {
-    long roundingNanos = Math.floorMod(-System.nanoTime() - delayNanos, TIMER_RESOLUTION_NANOS);
-    CompletableFuture.delayedExecutor(
-            delayNanos + roundingNanos, TimeUnit.NANOSECONDS, Runnable::run)
-        .execute(task);
+  /**
+   * Its thread exists only while calls wait. The JVM's shared timer would make the calls of one
+   * overloaded client outlast the timeouts of all.
+   */
+  private static ObjLongConsumer<Runnable> createTimer() {
+    var executor =
+        new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("roost-retry", true));
+    executor.setKeepAliveTime(10, TimeUnit.SECONDS);
+    executor.allowCoreThreadTimeOut(true);
+    return (task, delayNanos) -> {
+      // The retries of an overload share the timer's wake-ups.
+      long roundingNanos = Math.floorMod(-System.nanoTime() - delayNanos, TIMER_RESOLUTION_NANOS);
+      var unused = executor.schedule(task, delayNanos + roundingNanos, TimeUnit.NANOSECONDS);
+    };
   }
 
   /** Creates a context whose calls a simulation can replay. */

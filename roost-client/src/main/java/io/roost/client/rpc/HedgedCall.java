@@ -388,7 +388,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       if (!isOverload) {
         maxWaitNanos = Math.min(maxWaitNanos, context.maxOutageNanos - outageNanos);
       }
-      isRoundScheduled = delayNanos < maxWaitNanos;
+      isRoundScheduled = delayNanos < maxWaitNanos && (!isOverload || budget.tryAddRefusedCall());
       schedule =
           isRoundScheduled
               ? new RetryBudget.Schedule(
@@ -452,7 +452,9 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     private boolean endWait() {
       synchronized (HedgedCall.this) {
         isRoundScheduled = false;
-        if (previousFailure.getCode() != ErrorCode.OVERLOADED) {
+        if (previousFailure.getCode() == ErrorCode.OVERLOADED) {
+          budget.removeRefusedCall();
+        } else {
           outageNanos += context.getNowNanos() - scheduledNanos;
         }
         attempts.removeIf(attempt -> attempt.isFinished);

@@ -3,6 +3,7 @@ package io.roost.client.rpc;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -28,6 +29,12 @@ final class RetryBudget {
 
   /** Leaving an unresponsive reader costs what its reply earns, and may overdraw this much. */
   static final int MAX_FAILOVER_COUNT = 2500;
+
+  /**
+   * The calls that may wait for a retry after a refusal for overload. A longer backlog takes
+   * gigabytes, and its retries prolong the overload. See journal/decisions/dense-recovery.md.
+   */
+  static final int MAX_REFUSED_CALL_COUNT = 65_536;
 
   private static final int REPLIES_PER_ANSWERED_RETRY = REPLIES_PER_TOKEN * 3 / 2;
 
@@ -68,6 +75,11 @@ final class RetryBudget {
   private final LongAdder replyCount = new LongAdder();
   private volatile boolean hasWaiters;
 
+  /** The {@link #replyCount} from which there is a retry token. */
+  private volatile long nextTokenReplyCount;
+
+  private final Semaphore refusedCallPermits = new Semaphore(MAX_REFUSED_CALL_COUNT);
+
   // Guarded by this. The balances are in replies.
   private long creditedReplyCount;
   private long hedgeBalance = MAX_HEDGE_TOKEN_COUNT * REPLIES_PER_TOKEN;
@@ -94,7 +106,8 @@ final class RetryBudget {
 
   void recordReplies(int count) {
     replyCount.add(count);
-    if (hasWaiters) {
+    // The event loops would otherwise contend for the lock with every reply of an overload.
+    if (hasWaiters && replyCount.sum() >= nextTokenReplyCount) {
       startWaiters();
     }
   }
@@ -124,8 +137,17 @@ final class RetryBudget {
   synchronized boolean tryAcquireRetry() {
     creditReplies();
     boolean hasToken = retryBalance >= REPLIES_PER_TOKEN;
-    retryBalance -= hasToken ? REPLIES_PER_TOKEN : 0;
+    addRetryBalance(hasToken ? -REPLIES_PER_TOKEN : 0);
     return hasToken || isClosed;
+  }
+
+  /** Returns whether one more refused call may wait, until {@link #removeRefusedCall}. */
+  boolean tryAddRefusedCall() {
+    return refusedCallPermits.tryAcquire();
+  }
+
+  void removeRefusedCall() {
+    refusedCallPermits.release();
   }
 
   /** Starts {@code retry} once it has a token or is the probe, unless it expires first. */
@@ -240,5 +262,6 @@ final class RetryBudget {
 
   private synchronized void addRetryBalance(long amount) {
     retryBalance = Math.min(MAX_RETRY_TOKEN_COUNT * REPLIES_PER_TOKEN, retryBalance + amount);
+    nextTokenReplyCount = creditedReplyCount + REPLIES_PER_TOKEN - retryBalance;
   }
 }

@@ -124,6 +124,29 @@ class HedgedCallTest {
   }
 
   @Test
+  void failsARefusedCallAtOnceOnlyWhileTooManyOthersWait() {
+    for (int i = 0; i < RetryBudget.MAX_REFUSED_CALL_COUNT; i++) {
+      var waiting = startCall(null);
+      replica.sendError(ErrorCode.OVERLOADED);
+      assertThat(waiting.isDone()).isFalse();
+    }
+    var excess = startCall(null);
+    replica.sendError(ErrorCode.OVERLOADED);
+    assertFailure(excess, ErrorCode.OVERLOADED);
+
+    var duringOutage = startCall(null);
+    List.of(replica, standby, lastChoice)
+        .forEach(reader -> reader.sendError(ErrorCode.STORE_UNAVAILABLE));
+    assertThat(duringOutage).isNotDone();
+
+    runRound(replica::sendReply);
+    runRound(replica::sendReply);
+    var later = startCall(null);
+    replica.sendError(ErrorCode.OVERLOADED);
+    assertThat(later).isNotDone();
+  }
+
+  @Test
   void reportsTheRefusalWhenItsRetryTimesOutOnAResponsiveReader() {
     var call = startCall(null);
     for (int round = 0; round < 2; round++) {
@@ -259,7 +282,15 @@ class HedgedCallTest {
           arrivals.subList(capacity, arrivals.size()).forEach(call -> call.onFailure(refusal));
         });
 
-    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(capacity * durationMillis);
+    int answerCount = capacity * durationMillis;
+    assertThat(
+            calls.stream()
+                .filter(call -> call.isDone() && !call.isCompletedExceptionally())
+                .count())
+        .isEqualTo(answerCount);
+    assertThat(calls.stream().filter(call -> !call.isDone()).count())
+        .isGreaterThanOrEqualTo(
+            Math.min(calls.size() - answerCount, RetryBudget.MAX_REFUSED_CALL_COUNT));
     assertThat((double) replica.callCount / calls.size()).isLessThan(1.2);
   }
 
