@@ -68,7 +68,7 @@ public final class FailureDetector {
 
   /** Records the time from sending a check to its reply or acknowledgement. */
   public synchronized void recordResponse(long responseNanos, long nowNanos) {
-    fleetLatency.recordResponse(responseNanos, decayMean(nowNanos));
+    fleetLatency.recordResponse(responseNanos, decayMean(nowNanos), nowNanos);
     sampleWeight++;
     weightedSumNanos += (double) Math.min(responseNanos, fleetLatency.getReadIdleTimeoutNanos());
     updateMean();

@@ -15,6 +15,12 @@ public final class FleetLatency {
   /** The share of normal readers' responses that take longer than the hedge delay. */
   private static final float HEDGED_SHARE = 0.025f;
 
+  /**
+   * Lowers that share at a high rate. A check that leaves a late reader often misses the cache, and
+   * then costs as much as 50 merged ones. See journal/decisions/dense-recovery.md.
+   */
+  static final float MAX_HEDGED_RESPONSES_PER_SECOND = 50;
+
   private static final float HEDGE_DELAY_STEP = 0.08f;
   private static final float MEDIAN_STEP = 0.02f;
 
@@ -22,6 +28,11 @@ public final class FleetLatency {
   private static final float SLOW_MARGIN_NANOS = 1_500_000;
 
   private float hedgeDelayNanos = 10_000_000;
+
+  /** The responses that may still exceed the hedge delay, as of {@code allowanceNanos}. */
+  private float hedgeAllowance = MAX_HEDGED_RESPONSES_PER_SECOND;
+
+  private long allowanceNanos;
 
   /** The median of the readers' mean response times, weighted by their requests. */
   private float medianNanos = 1_000_000;
@@ -49,14 +60,28 @@ public final class FleetLatency {
   }
 
   /** Records a response of a reader whose mean was {@code readerMeanNanos} before it. */
-  void recordResponse(long responseNanos, float readerMeanNanos) {
+  void recordResponse(long responseNanos, float readerMeanNanos, long nowNanos) {
     if (readerMeanNanos <= getSlowThresholdNanos()) {
-      float direction = responseNanos > getHedgeDelayNanos() ? 1 - HEDGED_SHARE : -HEDGED_SHARE;
+      float share = takeHedgedShare(nowNanos);
+      float direction = responseNanos > getHedgeDelayNanos() ? 1 - share : -share;
       hedgeDelayNanos =
           applyStep(hedgeDelayNanos, direction * HEDGE_DELAY_STEP, MIN_HEDGE_DELAY_NANOS);
     }
     float step = readerMeanNanos > medianNanos ? MEDIAN_STEP : -MEDIAN_STEP;
     medianNanos = applyStep(medianNanos, step, MIN_MEDIAN_NANOS);
+  }
+
+  private float takeHedgedShare(long nowNanos) {
+    float allowance = hedgeAllowance;
+    long elapsedNanos = nowNanos - allowanceNanos;
+    // Another thread's reading of the clock may be later. The first one has an arbitrary origin.
+    if (elapsedNanos > 0 || elapsedNanos < -MAX_READ_IDLE_TIMEOUT_NANOS) {
+      allowanceNanos = nowNanos;
+      allowance += Math.abs(elapsedNanos / 1e9f) * MAX_HEDGED_RESPONSES_PER_SECOND;
+    }
+    float share = Math.min(HEDGED_SHARE, allowance);
+    hedgeAllowance = Math.min(MAX_HEDGED_RESPONSES_PER_SECOND, allowance - share);
+    return share;
   }
 
   private static float applyStep(float estimateNanos, float step, float minNanos) {
