@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The single checks that wait for one connection's event loop, which merges those that it finds.
  * Any thread may add, at the cost of one compare-and-set.
  *
- * <p>While the reader has several frames to respond to, checks stay here until its next response,
- * or the next tick of the timer. They would wait in the reader anyway, and here they merge and wake
- * no thread. See journal/decisions/merged-checks.md.
+ * <p>While frames wait in the reader, checks stay here until its next response, or the next tick of
+ * the timer. They would wait in the reader anyway, and here they merge and wake no thread. See
+ * journal/decisions/merged-checks.md.
  */
 final class CheckQueue implements ConnectionScheduler.Submission {
   /** A power of two. Two expressions with the same slot only merge less. */
@@ -49,7 +49,7 @@ final class CheckQueue implements ConnectionScheduler.Submission {
 
   @Override
   public void send(long nowNanos) {
-    isDeferred = !isResumed && connection.hasQueuedFrames();
+    isDeferred = !isResumed && connection.hasQueuedFrames(nowNanos);
     isResumed = false;
     if (isDeferred) {
       connection.scheduler.armTimer(nowNanos, 0);

@@ -91,9 +91,14 @@ final class ReaderConnection {
     return window.getLoad() + checkQueue.estimateLength();
   }
 
-  /** If it returns true, a response, a failure or the timer resumes {@link #checkQueue}. */
-  boolean hasQueuedFrames() {
-    return window.getCheckCount() >= MIN_QUEUED_FRAME_COUNT;
+  /**
+   * Returns whether frames wait in the reader, as their number or the age of one shows. A response,
+   * a failure or the timer then resumes {@link #checkQueue}.
+   */
+  boolean hasQueuedFrames(long nowNanos) {
+    Call<?> oldest = window.findOldestRecent();
+    return window.getCheckCount() >= MIN_QUEUED_FRAME_COUNT
+        || (isEstablished && oldest != null && nowNanos - oldest.startNanos > 2 * roundTripNanos);
   }
 
   void send(Call<?> call, long nowNanos) {

@@ -11,6 +11,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.HostPort;
 import io.roost.protocol.RoostException;
 import io.roost.protocol.wire.Frames;
+import io.roost.protocol.wire.Query;
 import io.roost.protocol.wire.ReplyWriter;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,6 +38,7 @@ class ResponsivenessTest {
       new ReaderConnection(
           endpoint, new ConnectionScheduler(eventLoops.next(), new FleetLatency()));
   private long startNanos;
+  private long helloNanos;
   private int reportCount;
 
   ResponsivenessTest() throws IOException {}
@@ -95,6 +97,23 @@ class ResponsivenessTest {
         });
   }
 
+  @Test
+  void oneFrameHoldsBackNewChecksOnlyAfterTwoRoundTrips() {
+    runWithPendingCheck(check -> {
+      Query query = Query.withMinimumVersions("a").withAcknowledgement();
+      connection.send(
+          TestCalls.createCheck(query, 0, 1, check.deadlineNanos, () -> true), helloNanos);
+      ByteBuf helloReply = Unpooled.buffer();
+      new ReplyWriter(() -> 0, () -> false).writeEmpty(helloReply, 0);
+      connection.recordInput();
+      long roundTripNanos = System.nanoTime() - helloNanos;
+      connection.handleFrame(helloReply.skipBytes(Frames.HEADER_LENGTH), 0);
+
+      assertThat(connection.hasQueuedFrames(helloNanos)).isFalse();
+      assertThat(connection.hasQueuedFrames(helloNanos + 2 * roundTripNanos + 1)).isTrue();
+    });
+  }
+
   private long getInstant(long elapsedMillis) {
     return startNanos + MILLISECONDS.toNanos(elapsedMillis);
   }
@@ -108,7 +127,8 @@ class ResponsivenessTest {
         .submit(() -> {
           long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
           Call<?> check = TestCalls.createCheck(0, 1, deadlineNanos, () -> ++reportCount > 0);
-          connection.send(check, System.nanoTime());
+          helloNanos = System.nanoTime();
+          connection.send(check, helloNanos);
           startNanos = System.nanoTime();
           test.accept(check);
         })

@@ -16,6 +16,12 @@ final class TestCalls {
 
   static Call<?> createCheck(
       int requestId, int idCount, long deadlineNanos, BooleanSupplier onUnresponsive) {
+    return createCheck(
+        Query.withMinimumVersions("a"), requestId, idCount, deadlineNanos, onUnresponsive);
+  }
+
+  static Call<?> createCheck(
+      Query query, int requestId, int idCount, long deadlineNanos, BooleanSupplier onUnresponsive) {
     var listener =
         new CallListener<Reply<boolean[]>>() {
           @Override
@@ -29,7 +35,7 @@ final class TestCalls {
             return onUnresponsive.getAsBoolean();
           }
         };
-    var request = Requests.createContains(Query.withMinimumVersions("a"), new int[idCount]);
+    var request = Requests.createContains(query, new int[idCount]);
     var context = RequestContext.of(new Deadline(deadlineNanos), RequestClass.CHECK);
     var call = new Call<>(null, request, context, listener);
     call.requestId = requestId;
