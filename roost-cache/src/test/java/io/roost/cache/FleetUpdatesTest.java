@@ -150,6 +150,32 @@ class FleetUpdatesTest {
   }
 
   @Test
+  void standbyCopiesDisplaceReplicasWithTheirWholeTrafficButNotWithHedges() {
+    LocalAssignment assignment = fixture.assignFleet(3, Map.of(), 0);
+    List<SegmentVersion> standbys = addSegments(assignment, Role.STANDBY, 20);
+    standbys.forEach(version -> assertThat(fixture.applyRate(version, 200)).isNotNull());
+    fixture.runTicks(20);
+    List<SegmentVersion> replicas = addSegments(assignment, Role.REPLICA, 36);
+    replicas.forEach(version -> assertThat(fixture.applyRate(version, 50)).isNotNull());
+
+    probeEachTick(standbys, /* checkCount= */ 1, /* tickCount= */ 400);
+    assertThat(replicas).allMatch(this::isCached);
+
+    probeEachTick(standbys, /* checkCount= */ 20, /* tickCount= */ 30);
+    assertThat(standbys).allMatch(this::isCached);
+  }
+
+  private void probeEachTick(List<SegmentVersion> versions, int checkCount, int tickCount) {
+    var random = new SplittableRandom(1);
+    for (int tick = 0; tick < tickCount; tick++) {
+      for (int i = 0; i < checkCount * versions.size(); i++) {
+        var _ = fixture.checkId(versions.get(i % versions.size()), IDS[random.nextInt(200_000)]);
+      }
+      fixture.runMaintenance();
+    }
+  }
+
+  @Test
   void keepsTheServingStandbyCopiesUntilTheTargetServes() {
     Placement target = fixture.assignFleet(8, Map.of(), 0.25f).getAssignment().target();
     LocalAssignment before = fixture.assignFleet(2, Map.of(), 0.25f);

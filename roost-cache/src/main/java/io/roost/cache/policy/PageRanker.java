@@ -153,11 +153,11 @@ public final class PageRanker {
     index.updateHeapBytes(page.version);
   }
 
-  /** A standby page that receives checks is in use, and competes like any other. */
-  private static boolean isStandbyCopy(CachedPage page, int entry) {
+  /** A standby page that receives its replica's checks competes like any other. */
+  private boolean isStandbyCopy(CachedPage page, int entry) {
     return page.version.table.getRole(entry) == Role.STANDBY
         && page.pinCount == 0
-        && page.hitCount <= 1;
+        && !Popularity.hasReplicaTraffic(page.version, entry);
   }
 
   private int getRank(CachedVersion version, int entry) {

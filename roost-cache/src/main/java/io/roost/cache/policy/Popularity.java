@@ -37,7 +37,7 @@ public final class Popularity {
   /** A surge is rated by its first misses for this long. The planner needs about a second. */
   private static final float SURGE_SECONDS = 3;
 
-  /** A page outside the replica role keeps its count for this long after a hit. */
+  /** The count of a page outside the replica role decays in this time, and ends after it. */
   private static final float FALLBACK_SECONDS = 10;
 
   /** Jeffreys' prior for a Poisson rate. */
@@ -213,6 +213,15 @@ public final class Popularity {
         : sharedRate + history.outlierShare * Math.min(1, hitCount) / getExposure(history);
   }
 
+  /**
+   * Returns whether a standby page has had a second's worth of its replica's probes. Hedges and
+   * retries are a few percent of those, and so stay below that in {@link #FALLBACK_SECONDS}.
+   */
+  static boolean hasReplicaTraffic(CachedVersion version, int entry) {
+    return version.table.getHitCount(entry)
+        > 1 + version.history.rateDensity * getWeight(version, entry);
+  }
+
   /** Returns whether enough probes support the entry's rate to justify reading it. */
   boolean isPrefetchEligible(CachedVersion version, int entry) {
     PageTable table = version.table;
@@ -334,17 +343,19 @@ public final class Popularity {
   private void ageCounts(CachedVersion version) {
     VersionHistory history = version.history;
     PageTable table = version.table;
-    float decay =
-        (float) Math.exp(-clock.getActiveSecondsSince(history.estimateTick) / DECAY_SECONDS);
+    float seconds = clock.getActiveSecondsSince(history.estimateTick);
+    float decay = (float) Math.exp(-seconds / DECAY_SECONDS);
+    float fallbackDecay = (float) Math.exp(-seconds / FALLBACK_SECONDS);
     history.exposureSeconds = decay * getExposure(history);
     history.estimateTick = clock.getActiveTick();
     double totalCount = 0;
     for (int entry = 0; entry < table.getEntryCount(); entry++) {
       CachedPage page = table.getPage(entry);
       if (page != null && page.hitCount > 0) {
-        page.hitCount *= decay;
+        boolean isReplica = table.getRole(entry) == Role.REPLICA;
+        page.hitCount *= isReplica ? decay : fallbackDecay;
         boolean hasStopped =
-            table.getRole(entry) == Role.REPLICA
+            isReplica
                 ? isBehindCampaign(history, page)
                 : clock.getActiveSecondsSince(page.lastHitTick) > FALLBACK_SECONDS;
         if (hasStopped || page.hitCount < CachedPage.MIN_HIT_COUNT) {
