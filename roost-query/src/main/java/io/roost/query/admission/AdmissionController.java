@@ -292,6 +292,12 @@ public final class AdmissionController {
     return nanoClock.getAsLong() - saturationEndNanos < 0;
   }
 
+  /** Returns whether single checks wait for the CPU or for a turn to read the store. */
+  public boolean hasCheckBacklog() {
+    return isSaturated()
+        || checks.storeReads.getWaiterCount() + forwardedChecks.storeReads.getWaiterCount() > 0;
+  }
+
   private Share createShare(String name, RequestClass requestClass) {
     Budget heap = checkHeap.addChild(name, checkHeap.getLimitBytes() * 9 / 16);
     Budget storeReads = root.addChild(name + "_store_reads", 0);

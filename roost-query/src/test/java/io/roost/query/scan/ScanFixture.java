@@ -55,6 +55,7 @@ abstract class ScanFixture {
   final List<SentPart> sentParts = new CopyOnWriteArrayList<>();
   volatile PeerBehavior peerBehavior = (_, execution) -> execution.get();
   Placement placement;
+  AdmissionController lastAdmission;
 
   private final Map<String, ScanService> services = new HashMap<>();
 
@@ -82,14 +83,10 @@ abstract class ScanFixture {
     var settings = new ScanSettings(2, getDirectoryBytes(), 2 << 20);
     var limits = new AdmissionController.Limits(0, 16 << 20, windowBytes);
     for (Member member : placement.topology().getMembers()) {
+      lastAdmission = new AdmissionController(limits, admissionClockNanos::get);
       services.put(
           member.id(),
-          new ScanService(
-              settings,
-              new AdmissionController(limits, admissionClockNanos::get),
-              storage,
-              storage,
-              createFleet(member)));
+          new ScanService(settings, lastAdmission, storage, storage, createFleet(member)));
     }
     return services.get("r0");
   }

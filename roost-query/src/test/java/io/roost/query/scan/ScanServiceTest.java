@@ -223,6 +223,16 @@ class ScanServiceTest extends ScanFixture {
   }
 
   @Test
+  void countLeavesMostBuffersFreeWhileChecksWait() throws Exception {
+    long expected =
+        RoaringBitmap.andCardinality(addDenseSegment("a", 1024), addDenseSegment("b", 1024));
+    lastAdmission.reportSaturation();
+
+    assertThat(countAll("a AND b").get()).isEqualTo(expected);
+    assertThat(storage.peakHeldBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES / 3);
+  }
+
+  @Test
   void scanResumesAfterARefusedRead() throws Exception {
     long expected =
         RoaringBitmap.andCardinality(addDenseSegment("a", 256), addDenseSegment("b", 256));

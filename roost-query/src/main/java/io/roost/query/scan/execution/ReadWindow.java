@@ -68,7 +68,7 @@ final class ReadWindow implements AutoCloseable {
     while (dueCount < reads.size() && reads.get(dueCount).firstKey <= key) {
       dueCount++;
     }
-    long shareBytes = executor.windows.getBudget().getLimitBytes() / executor.getActiveCount();
+    long shareBytes = executor.getWindowShareBytes();
     if (readAhead == ReadAhead.GRADUAL) {
       shareBytes = Math.min(shareBytes, minimumBytes + GRADUAL_GROWTH_FACTOR * consumedBytes);
     }

@@ -40,6 +40,7 @@ public final class ScanExecutor implements AutoCloseable {
   private static final int LARGE_SCAN_DIVISOR = 9;
 
   private static final int SMALL_SCAN_DIVISOR = 24;
+  private static final int BACKLOG_WINDOW_DIVISOR = 4;
 
   /** Off-heap buffers that receive copies of cached pages: 2 MiB in all. */
   static final int PAGE_BUFFER_COUNT = 63;
@@ -177,6 +178,13 @@ public final class ScanExecutor implements AutoCloseable {
 
   public int getActiveCount() {
     return activeCount.get();
+  }
+
+  /** Returns the fetch buffers that one scan's read-ahead may hold. */
+  long getWindowShareBytes() {
+    // The other buffers serve prefetch and the disk's fill, which end the backlog.
+    int divisor = admission.hasCheckBacklog() ? BACKLOG_WINDOW_DIVISOR : 1;
+    return windows.getBudget().getLimitBytes() / divisor / getActiveCount();
   }
 
   /** Returns whether another scan waits for memory. */
