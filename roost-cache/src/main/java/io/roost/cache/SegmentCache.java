@@ -50,6 +50,7 @@ public final class SegmentCache {
   private final LongAdder missCount = new LongAdder();
   private final LongAdder remoteCheckMissCount = new LongAdder();
   private final LongAdder remoteBatchMissCount = new LongAdder();
+  private final MissBurstDetector missBursts = new MissBurstDetector();
   private final PageStore store;
   final Executor cacheThread;
   final CacheController controller;
@@ -167,6 +168,18 @@ public final class SegmentCache {
                 ids.length,
                 remoteBatchMissCount,
                 result -> controller.batchLoader.startLoad(version, ids, result)));
+  }
+
+  /**
+   * Reports a single check that the disk or a peer answers. Many of these in one place load their
+   * page at once, whatever this reader's role, since prefetch and the planner need too long.
+   */
+  public void observeIndirectMiss(SegmentVersion version, int id) {
+    if (missBursts.recordMiss(version, id, controller.clock.getTick())) {
+      var _ =
+          CompletableFuture.runAsync(
+              () -> controller.answerMiss(version, id, new CompletableFuture<>()), cacheThread);
+    }
   }
 
   /** Estimates what a {@link #load} of {@code id} would cost now. Takes no lock. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -51,6 +52,9 @@ final class DiskFiller {
   /** New versions and finished reads wait for at most this many steps. */
   private static final int MAX_STEPS_IN_A_ROW = 32;
 
+  /** About the CPU time of a check's read from the store, which the fill makes unnecessary. */
+  private static final Duration MISS_COST = Duration.ofMillis(1);
+
   interface BytesConsumer {
     void acceptBytes(MemorySegment bytes) throws IOException;
   }
@@ -71,15 +75,16 @@ final class DiskFiller {
   final BlockWriter writer;
   final RangeReader reader;
   final WriteThrough writeThrough;
+  final WriteBudget budget;
   final PageDeriver deriver = new PageDeriver();
   final MemorySegment derivedPages =
       MemorySegment.ofArray(new byte[VersionFill.MAX_DERIVED_LENGTH + Page.MAX_LENGTH]);
   private final PageSource source;
   private final FillEnvironment environment;
   private final LongSupplier nanoClock;
-  private final WriteBudget budget;
   private final Queue<SegmentEvent> segmentEvents = new ArrayBlockingQueue<>(4096);
   private final AtomicBoolean hasMissedChanges = new AtomicBoolean();
+  private final AtomicLong missCreditNanos = new AtomicLong();
   private final Semaphore wakeUps = new Semaphore(0);
   private final Semaphore changedIdBudget = new Semaphore(ChangeChain.MAX_TOTAL_ID_COUNT);
   private final List<PendingRead> pendingReads = new ArrayList<>();
@@ -122,6 +127,23 @@ final class DiskFiller {
     wakeUps.release();
   }
 
+  /** Reports a check that the disk could not answer. Thread-safe. */
+  void recordMiss() {
+    if (missCreditNanos.get() < SAVE_INTERVAL.toNanos()) {
+      missCreditNanos.addAndGet(MISS_COST.toNanos());
+    }
+  }
+
+  /**
+   * Returns the part of a step that must be followed by a pause. The fill works without one for as
+   * long as the misses take, since a pause would prolong them and so save no CPU time.
+   */
+  long deductMissCredit(long stepNanos) {
+    long creditNanos = Math.min(stepNanos, missCreditNanos.get());
+    missCreditNanos.addAndGet(-creditNanos);
+    return stepNanos - creditNanos;
+  }
+
   /** Thread-safe. */
   int getBacklogCount() {
     return backlogCount;
@@ -144,7 +166,7 @@ final class DiskFiller {
         } catch (RuntimeException failure) {
           store.stopWrites(failure);
         }
-        long pauseNanos = pauses.applyAsLong(nanoClock.getAsLong() - startNanos);
+        long pauseNanos = pauses.applyAsLong(deductMissCredit(nanoClock.getAsLong() - startNanos));
         TimeUnit.NANOSECONDS.sleep(Math.min(pauseNanos, SAVE_INTERVAL.toNanos()));
         if (!hasMoreWork) {
           var _ =

@@ -7,6 +7,7 @@ import io.roost.cache.load.PageSource;
 import io.roost.cache.load.RangeFetcher.FetchedRange;
 import io.roost.cache.load.RangeFetcher.Priority;
 import io.roost.cache.load.RangeRequest;
+import io.roost.cache.memory.PageStore;
 import io.roost.cache.peer.BufferAllocator;
 import io.roost.cache.peer.RangeFutures;
 import io.roost.protocol.placement.Assignment;
@@ -72,7 +73,7 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     probeReads = new ReadPool<>(PROBE_WORKER_COUNT, store.failures, nanoClock);
     rangeReads = new ReadPool<>(RANGE_WORKER_COUNT, store.failures, nanoClock);
     for (int i = 0; i < PROBE_WORKER_COUNT; i++) {
-      var worker = new ProbeWorker(store, probeReads);
+      var worker = new ProbeWorker(store, probeReads, this::recordProbeTime);
       startThread(
           "roost-disk-probe",
           () -> {
@@ -154,6 +155,10 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
     DiskObject object = findObject(version, probeReads);
     var probe = new Probe(store, version, object, sortedIds);
     if (object == null || probe.parts.isEmpty()) {
+      DiskFiller current = filler;
+      if (current != null && isCheck && probe.result.resultNow()[0] == PageStore.NOT_CACHED) {
+        current.recordMiss();
+      }
       return new Lookup(probe.result, false);
     }
 
@@ -230,6 +235,13 @@ public final class DiskTier implements LocalDisk, AutoCloseable {
                 result,
                 _ -> fallback.get()));
     return result;
+  }
+
+  private void recordProbeTime(long durationNanos) {
+    DiskFiller current = filler;
+    if (current != null) {
+      current.budget.recordProbeTime(durationNanos);
+    }
   }
 
   private static Thread startThread(String name, Runnable task) {

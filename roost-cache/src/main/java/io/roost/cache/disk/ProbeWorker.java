@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that runs all the waiting reads of probes together, up to the size of its buffer. */
@@ -13,10 +14,12 @@ final class ProbeWorker implements Runnable {
 
   private final BlockStore store;
   private final ReadPool<Probe.Part> pool;
+  private final LongConsumer durationListener;
   private final MemorySegment buffer = DiskBlock.allocateBlocks(BUFFER_BLOCKS);
   private @Nullable AsyncIo asyncIo;
 
-  ProbeWorker(BlockStore store, ReadPool<Probe.Part> pool) {
+  ProbeWorker(BlockStore store, ReadPool<Probe.Part> pool, LongConsumer durationListener) {
+    this.durationListener = durationListener;
     this.store = store;
     this.pool = pool;
   }
@@ -40,7 +43,9 @@ final class ProbeWorker implements Runnable {
               part.getFirstBlock(), DiskBlock.getBlocks(buffer, blockCount, part.getBlockCount())));
       blockCount += part.getBlockCount();
     }
+    long startNanos = System.nanoTime();
     long completeReads = readTogether(reads);
+    durationListener.accept(System.nanoTime() - startNanos);
     for (int i = 0; i < parts.size(); i++) {
       try {
         // A blocking read works on every platform, and its exception names the cause.

@@ -19,26 +19,51 @@ final class WriteBudget {
 
   private static final int MIN_STANDBY_READ_BLOCKS = 32;
 
+  /** A probe that takes longer shows that the device is busy, most likely with these writes. */
+  static final Duration SLOW_PROBE_DURATION = Duration.ofMillis(10);
+
+  /** For this long after such a probe, all data without checks gets an eighth of that fraction. */
+  static final Duration SLOWDOWN_DURATION = Duration.ofSeconds(1);
+
+  private static final int SLOWDOWN_FACTOR = 8;
+
   private final double nanosPerBlock;
   private final LongSupplier nanoClock;
 
   /** The time at which the budget covers all reads started so far. */
   private long coveredNanos;
 
-  /** As {@link #coveredNanos}, for what ranks below all replicas. */
+  /** As {@link #coveredNanos}, for what {@link #isPaced}. */
   private long standbyCoveredNanos;
+
+  private volatile long slowdownEndNanos;
 
   WriteBudget(long bytesPerSecond, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     nanosPerBlock = 1e9 * DiskBlock.LENGTH / (double) bytesPerSecond;
     coveredNanos = nanoClock.getAsLong();
     standbyCoveredNanos = coveredNanos;
+    slowdownEndNanos = coveredNanos;
+  }
+
+  /** Records the time that the device took for a batch of probes. Thread-safe. */
+  void recordProbeTime(long durationNanos) {
+    if (durationNanos > SLOW_PROBE_DURATION.toNanos()) {
+      slowdownEndNanos = nanoClock.getAsLong() + SLOWDOWN_DURATION.toNanos();
+    }
   }
 
   boolean allowsRead(int rank) {
     long now = nanoClock.getAsLong();
-    return now - coveredNanos >= 0
-        && (rank >= VersionShare.MIN_REPLICA_RANK || now - standbyCoveredNanos >= 0);
+    return now - coveredNanos >= 0 && (!isPaced(rank) || now - standbyCoveredNanos >= 0);
+  }
+
+  private boolean isPaced(int rank) {
+    return rank < VersionShare.MIN_REPLICA_RANK + (isSlowedDown() ? 1 : 0);
+  }
+
+  private boolean isSlowedDown() {
+    return nanoClock.getAsLong() - slowdownEndNanos < 0;
   }
 
   /** Bytes that were already read may borrow from the budget, which delays other reads. */
@@ -48,8 +73,9 @@ final class WriteBudget {
 
   void chargeBlocks(int blockCount, int rank) {
     coveredNanos = addBlocks(coveredNanos, blockCount, MAX_BURST);
-    if (rank < VersionShare.MIN_REPLICA_RANK) {
+    if (isPaced(rank)) {
       int chargedCount = STANDBY_RATE_DIVISOR * Math.max(blockCount, MIN_STANDBY_READ_BLOCKS);
+      chargedCount *= isSlowedDown() ? SLOWDOWN_FACTOR : 1;
       standbyCoveredNanos = addBlocks(standbyCoveredNanos, chargedCount, DiskFiller.STEP_INTERVAL);
     }
   }

@@ -67,6 +67,42 @@ final class DiskMissTest {
   }
 
   @Test
+  void loadsAPageWithoutATickAfterABurstOfMissesButNotAfterScatteredOnes()
+      throws InterruptedException {
+    SegmentCache cache = startCache(8 * MIB);
+    for (int id = 0; id < 3200; id++) {
+      cache.observeIndirectMiss(version, (id % 80) << 18);
+      if (id % 800 == 799) {
+        cache.runMaintenance();
+        runUntilDone(cache.drainLoad());
+      }
+    }
+    assertThat(cache.hasVersion(version)).isFalse();
+
+    for (int id = 0; id < 32; id++) {
+      cache.observeIndirectMiss(version, id);
+    }
+    while (cache.probe(version, 1) == SegmentCache.NOT_CACHED) {
+      cacheTasks.take().run();
+    }
+    assertThat(disk.storeReadCount).hasValue(0);
+  }
+
+  @Test
+  void fillIsNotPausedForAsLongAsTheChecksThatMissTheDiskTake() {
+    disk.openTier(8 * MIB);
+    for (int id = 0; id < 3; id++) {
+      assertThat(disk.countUnansweredIds(version, id)).isOne();
+    }
+    assertThat(disk.filler.deductMissCredit(2_000_000)).isZero();
+    assertThat(disk.filler.deductMissCredit(2_000_000)).isEqualTo(1_000_000);
+
+    disk.finishFill();
+    assertThat(disk.countUnansweredIds(version, 1)).isZero();
+    assertThat(disk.filler.deductMissCredit(2_000_000)).isEqualTo(2_000_000);
+  }
+
+  @Test
   void readsTheStoreOnlyForTheIdsThatTheDiskLacks() throws InterruptedException {
     SegmentCache cache = startCache(3 * MIB);
     int[] ids = disk.listSampleIds(version);

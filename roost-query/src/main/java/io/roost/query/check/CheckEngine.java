@@ -51,6 +51,7 @@ public final class CheckEngine {
           Thread.ofPlatform().name("roost-batch-", 0).daemon().factory());
 
   private final ThreadLocal<CellProber> batchProbers;
+  private final DiskChecks diskChecks = new DiskChecks(this);
   private final AdmissionController admission;
   private final PeerRouter peers;
   private final ExpressionCache expressions;
@@ -201,7 +202,8 @@ public final class CheckEngine {
 
   /** Completes a check whose cells have been probed, and then applies {@code finisher}. */
   <T> CompletableFuture<T> finishCheck(CheckRequest request, Function<CheckRequest, T> finisher) {
-    return new PendingCheck<>(this, request, finisher).start();
+    CompletableFuture<T> result = diskChecks.tryStartCheck(request, finisher);
+    return result != null ? result : new PendingCheck<>(this, request, finisher).start();
   }
 
   /** Probes a few ids on the calling thread, and more on the threads that have buffers for it. */

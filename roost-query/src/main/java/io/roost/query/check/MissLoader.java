@@ -84,6 +84,13 @@ final class MissLoader {
     return cache.getReadCost(version, id) == ReadCost.DISK;
   }
 
+  /** As {@link SegmentCache#observeIndirectMiss}, unless {@link #findOutageRefusal} may apply. */
+  void observeIndirectMiss(SegmentVersion version, int id) {
+    if (!resolver.isNearOutage()) {
+      cache.observeIndirectMiss(version, id);
+    }
+  }
+
   /** Admits a request that waits for its versions or for a thread, and reads no page meanwhile. */
   CompletableFuture<Reservation> admitWait(
       RequestContext context,

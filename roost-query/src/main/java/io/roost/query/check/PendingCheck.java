@@ -220,6 +220,9 @@ final class PendingCheck<T> {
         // A standby copy on disk costs no more than the replica, which may just have died.
         boolean isOnDisk = request.ids().length == 1 && engine.misses.isOnDisk(version, id);
         Peer peer = isOnDisk ? null : route.findPeer(id);
+        if (isOnDisk || (peer != null && request.ids().length == 1)) {
+          engine.misses.observeIndirectMiss(version, id);
+        }
         Lookup lookup = lookupByPeer.get(peer);
         if (lookup == null) {
           lookup = addLookup(segmentIndex, peer);

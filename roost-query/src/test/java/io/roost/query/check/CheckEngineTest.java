@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.roost.cache.CacheSettings;
 import io.roost.cache.SegmentCache;
+import io.roost.cache.load.LocalDisk;
+import io.roost.cache.load.PageSource;
+import io.roost.cache.load.RangeFetcher.FetchedRange;
+import io.roost.cache.load.RangeRequest;
 import io.roost.cache.load.StorePageSource;
 import io.roost.protocol.Deadline;
 import io.roost.protocol.ErrorCode;
@@ -33,6 +37,7 @@ import io.roost.storage.SegmentVersion;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.store.InterceptingObjectStore;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -341,6 +346,75 @@ class CheckEngineTest {
   }
 
   @Test
+  void stopsForwardingABurstOfChecksOfOnePage() {
+    assignOwner("b", new PartPeer());
+    for (int id = 0; id < 32; id++) {
+      assertThat(checkIds("b", id)).containsExactly(id >= 2 && id <= 4);
+    }
+    SegmentVersion version = fixture.resolver.findLatestVersion("b");
+    waitUntil(() -> cache.hasPage(version, 0));
+
+    assertThat(checkIds("b", 4)).containsExactly(true);
+    assertThat(engine.getStatistics().forwardedCheckCount()).isEqualTo(32);
+  }
+
+  @Test
+  void checksFromTheDiskNeedAdmissionOnlyBeyondALimit() {
+    var answers = new CompletableFuture<byte[]>();
+    CheckEngine diskEngine = createDiskEngine(answers);
+    PreparedExpression prepared = diskEngine.prepare("b");
+    List<CompletableFuture<CheckResult>> results = new ArrayList<>();
+    for (int id = 0; id <= DiskChecks.MAX_CHECK_COUNT; id++) {
+      assertThat(diskEngine.getStatistics().pendingBytes()).isZero();
+      results.add(diskEngine.check(context, prepared, id << 18));
+    }
+    assertThat(diskEngine.getStatistics().pendingBytes()).isPositive();
+
+    answers.complete(new byte[] {SegmentCache.PRESENT});
+    assertThat(results).allMatch(result -> result.join().toBooleans()[0]);
+  }
+
+  @Test
+  void checkThatTheDiskFailsToAnswerReadsTheStore() {
+    CheckEngine diskEngine =
+        createDiskEngine(CompletableFuture.completedFuture(new byte[] {SegmentCache.NOT_CACHED}));
+    for (int id = 0; id < 6; id++) {
+      CheckResult result =
+          diskEngine.check(context, diskEngine.prepare("b EXCLUDING a"), id).join();
+      assertThat(result.toBooleans()).containsExactly(id == 4);
+      result = diskEngine.check(context, diskEngine.prepare("a"), -1).join();
+      assertThat(result.toBooleans()).containsExactly(true);
+    }
+  }
+
+  /** Returns an engine whose disk holds everything, and gives {@code answers} to each probe. */
+  private CheckEngine createDiskEngine(CompletableFuture<byte[]> answers) {
+    var disk =
+        (LocalDisk)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LocalDisk.class},
+                (_, method, _) ->
+                    method.getName().equals("probeIds")
+                        ? new LocalDisk.Lookup(answers, false)
+                        : method.getName().equals("holdsKeys"));
+    var source =
+        new PageSource() {
+          @Override
+          public CompletableFuture<FetchedRange> readRange(RangeRequest request) {
+            return new StorePageSource(fetcher).readRange(request);
+          }
+
+          @Override
+          public LocalDisk getDisk() {
+            return disk;
+          }
+        };
+    var diskCache = new SegmentCache(CacheSettings.of(4 << 20, 4 << 20), source);
+    return new CheckEngine(fixture.resolver, diskCache, fleet, admission, 4 << 20);
+  }
+
+  @Test
   void countsACheckWithTwoPeerRequestsAsForwardedOnce() {
     for (String segment : List.of("a", "b")) {
       assignOwner(
@@ -571,6 +645,8 @@ class CheckEngineTest {
   @Test
   void refusesWaitingChecksBeyondTheBudgetButStillAnswersHits() {
     checkIds("a", 1);
+    // Otherwise the burst would load its page, and no check would wait.
+    storeAvailability = new CompletableFuture<>();
     CompletableFuture<boolean[]> ownerReply = new CompletableFuture<>();
     assignOwner("b", (_, _, _, _) -> ownerReply);
     for (int i = 0; i < 20_000; i++) {
@@ -708,6 +784,7 @@ class CheckEngineTest {
 
   @Test
   void waitingChecksAreChargedForEachDistinctExpression() {
+    storeAvailability = new CompletableFuture<>();
     var reply = new CompletableFuture<boolean[]>();
     assignOwner("a", (_, _, _, _) -> reply.copy());
     String padding = " ".repeat(60_000);
