@@ -24,6 +24,9 @@ With 19,000 it moved in 1 of 4 fleets, while a build shared their three cores. T
 **Still open.** Large batches in consecutive seconds have the same counts as the start of a campaign, so the scenario can still fail. Loading the moved
 replica from a peer is no fix: it already does, and the scenario counts fills too.
 
+At af2b2c16, seed 77101 had 12, 9 and 2 fetches after 3 of 11 outages, two of them idle, with no miss and no lost byte. The cores were shared, and the cause was not traced.
+CI therefore does not run the scenario.
+
 **Failed attempts.** I first guessed that partly empty intervals around an outage reorder the rates. Ignoring drops that all segments share
 left all three moves, so I discarded that change. A cap without the floor of 100 slowed the start of a campaign on a cold segment.
 

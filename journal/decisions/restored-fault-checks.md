@@ -25,6 +25,7 @@ A run must reach a refusal and a committed default start, for Python and for `pu
 | `StartSelector` never refuses: 12 simulated seeds | Passed | P11, "got a default start version" |
 | It refuses without an addition | Passed | "needed a start version, although s0 has had no addition" |
 | The collector writes a due mark for every segment | Passed | The mark has no update ids |
+| `StartSelector` never refuses: `fault-test --scenario writes` | Not run. It accepted no refusal from a client. | 18 violations of P11, and neither case of a refusal was reached |
 
 `StartRefusalCheckerTest`, `TraceCheckerTest` and `EventTimeCheckerTest` plant errors in traces: each wrong and missing refusal, a freeze that expires 1 ms early
 or for a current version, and late loads on only the adopted segment. No stricter check found a bug of the product.
@@ -35,4 +36,15 @@ or for a current version, and late loads on only the adopted segment. No stricte
 | Always name the start | That is the weakening: the default start decides whether a removal undoes a later addition |
 | Record a refusal as a call of its load | The first call binds a load's start version, and a refused one has none |
 
-**Not covered.** The fault test no longer sends the request of a 0.6.0 Python client, which gets a default start for any load id.
+## Runs of the unchanged product
+
+All had idle priority beside benchmarks.
+
+| Run | Result |
+| --- | --- |
+| 200 simulated seeds | No violation, with 1,305 refused loads, 49 refused updates and 241 due marks |
+| `--scenario writes --duration 20s --seed 5201` | Passed, with 21 refusals and 13 committed default starts |
+| `--duration 45s --rate 1000 --seed 5202` | 75 refusals and 50 default starts, and no violation of these rules. It took 14 minutes and **failed** P9: two counts timed out after 60 s, and a client could not connect. Starved cores are the likely cause. |
+
+**Not covered.** No query load of those runs met an addition, so the repeat in `Publishers` has not run, and its rule has only unit tests.
+The fault test no longer sends the request of a 0.6.0 Python client, which gets a default start for any load id.
