@@ -114,7 +114,6 @@ final class RateFeed {
   }
 
   private void completePass(Pass pass) {
-    hotSegments.addAll(savedHotSegments);
     hotSegments.removeIf(
         segment -> !savedHotSegments.contains(segment) && !changes.containsKey(segment));
     savedHotSegments.clear();
@@ -124,6 +123,8 @@ final class RateFeed {
   private SegmentRate selectRate(SegmentRate saved) {
     if (saved.probeRate() >= HOT_RATE) {
       savedHotSegments.add(saved.segment());
+      // A pass can take a minute, and clients force one reader's early switch on all others.
+      hotSegments.add(saved.segment());
     }
     RateChange change = changes.get(saved.segment());
     return change == null ? saved : change.rate();

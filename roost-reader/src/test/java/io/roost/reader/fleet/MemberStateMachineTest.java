@@ -289,6 +289,15 @@ final class MemberStateMachineTest {
   }
 
   @Test
+  void defersTheSwitchesOfAHotSegmentBeforeTheCacheHasAppliedTheSavedRates() {
+    SavedRates.writeHotSegment(objects, "opted-out");
+    cacheThreadBacklog = new CompletableFuture<>();
+    runTicks(2000);
+
+    assertThat(driver.isHot("opted-out")).isTrue();
+  }
+
+  @Test
   void omitsTheLoadUntilAReportSucceeds() {
     reportError = ErrorCode.OVERLOADED;
     runTicks(1000);
@@ -555,7 +564,7 @@ final class MemberStateMachineTest {
 
     @Override
     public CompletableFuture<Void> applyRates(List<SegmentRate> rates) {
-      return CompletableFuture.allOf();
+      return cacheThreadBacklog;
     }
 
     @Override
