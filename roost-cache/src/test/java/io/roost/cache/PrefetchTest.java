@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,26 @@ class PrefetchTest {
     assertThat(fixture.listCachedKeys(version)).hasSize(directory.getPageCount());
     assertThat(fixture.readBytes / fixture.readCount)
         .isGreaterThan(RangeFetcher.MAX_LENGTH * 3 / 4);
+  }
+
+  @Test
+  void missesAreAnsweredBeforeTheArrivedPagesAreConverted() {
+    offerPage(0);
+    fixture.readExecutor = reads::add;
+    var _ = fixture.applyRate(version, 1000);
+    fixture.runTasks();
+    int id = directory.getFirstKey(directory.getPageCount() / 3) << 16;
+    LongSupplier countPages = () -> fixture.cache.getStatistics().pageCount();
+
+    var waiting = fixture.cache.load(version, id).thenApply(_ -> countPages.getAsLong());
+    fixture.runTasks();
+    completeReads();
+    var late = fixture.cache.load(version, id + 1).thenApply(_ -> countPages.getAsLong());
+    fixture.runTasks();
+
+    assertThat(waiting.join()).isLessThan(10);
+    assertThat(late.join()).isLessThan(10);
+    assertThat(countPages.getAsLong()).isGreaterThan(directory.getPageCount() / 3);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.roost.cache.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roost.cache.index.CachedPage;
 import io.roost.cache.index.CachedVersion;
 import io.roost.cache.index.PageTable;
@@ -10,12 +12,13 @@ import io.roost.cache.policy.PageRanker;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * Reads runs of adjacent pages, offers them to the cache and answers the requests that wait for
  * them. A waiter is answered from the fetched bytes, whether or not the page is cached. Confined to
  * the cache thread.
+ *
+ * <p>The reads of a surge arrive together, and converting their pages takes several times as long
+ * as reading them. So long reads are offered in slices, between which misses are answered. See
+ * journal/decisions/replaced-audiences.md.
  */
 public final class PageLoader {
   /**
@@ -41,6 +48,9 @@ public final class PageLoader {
   /** About what the cache thread can verify, convert and copy. */
   private static final double MAX_BYTES_PER_SECOND = 256 << 20;
 
+  /** The pages that one task offers to the cache, in about a millisecond. */
+  private static final int SLICE_PAGE_COUNT = 4;
+
   /** Receives a verified page, whose bytes are valid only during the call. */
   public interface PageVisitor {
     void visitPage(MemorySegment source, long offset);
@@ -49,7 +59,7 @@ public final class PageLoader {
   private record Waiter(
       CachedPage page, Priority priority, CompletableFuture<?> request, PageVisitor visitor) {}
 
-  /** One read in flight. It refers to no table, since tables are replaced as they grow. */
+  /** One unfinished read. It refers to no table, since tables are replaced as they grow. */
   private static final class Fetch {
     final PageRequest request;
     final List<CachedPage> pages;
@@ -57,6 +67,12 @@ public final class PageLoader {
     final CompletableFuture<FetchedRange> read;
     final List<Waiter> waiters = new ArrayList<>();
     final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    /** Null until the bytes have arrived. */
+    @Nullable FetchedRange range;
+
+    int offeredPageCount;
+    @Nullable RuntimeException offerFailure;
 
     Fetch(
         PageRequest request,
@@ -68,6 +84,10 @@ public final class PageLoader {
       this.startTick = startTick;
       this.read = read;
     }
+
+    MemorySegment getBytes() {
+      return requireNonNull(range).getBytes();
+    }
   }
 
   private final PageSource pageSource;
@@ -77,6 +97,10 @@ public final class PageLoader {
   private final Map<CachedPage, Fetch> fetchesByPage = new HashMap<>();
   private final Set<Fetch> demandFetches = new LinkedHashSet<>();
   private final Set<Fetch> awaitedFetches = new LinkedHashSet<>();
+
+  /** The reads with pages left to offer. One task for the first is queued unless it is empty. */
+  private final Queue<Fetch> arrivedFetches = new ArrayDeque<>();
+
   private ToDoubleFunction<String> rateLimits = _ -> Double.POSITIVE_INFINITY;
 
   public PageLoader(
@@ -128,10 +152,15 @@ public final class PageLoader {
       PageVisitor visitor) {
     CachedPage page = version.table.getOrCreatePage(entry);
     Fetch fetch = fetchesByPage.get(page);
+    var waiter = new Waiter(page, priority, request, visitor);
+    if (fetch != null && fetch.range != null) {
+      answerWaiter(fetch, waiter);
+      return;
+    }
     if (fetch == null || shouldOvertake(fetch, version, priority)) {
       fetch = startFetch(version, entry, entry, priority);
     }
-    fetch.waiters.add(new Waiter(page, priority, request, visitor));
+    fetch.waiters.add(waiter);
     awaitedFetches.add(fetch);
   }
 
@@ -191,35 +220,85 @@ public final class PageLoader {
     }
     var _ =
         fetch.read.whenCompleteAsync(
-            (range, failure) -> finishFetch(fetch, range, failure), cacheThread);
+            (range, failure) -> receiveRange(fetch, range, failure), cacheThread);
     return fetch;
   }
 
-  private void finishFetch(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
-    fetch.pages.getFirst().version.pendingReadCount--;
+  private void receiveRange(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
     demandFetches.remove(fetch);
     awaitedFetches.remove(fetch);
-    for (CachedPage page : fetch.pages) {
-      page.pendingReadCount--;
-      fetchesByPage.remove(page, fetch);
-    }
     if (failure != null) {
+      fetch.pages.getFirst().version.pendingReadCount--;
+      fetch.pages.forEach(page -> releasePage(fetch, page));
       failFetch(fetch, RoostException.from(failure));
       return;
     }
-    try (FetchedRange fetched = Objects.requireNonNull(range)) {
-      MemorySegment bytes = fetched.getBytes();
-      for (int i = 0; i < fetch.pages.size(); i++) {
-        ranker.offerPage(fetch.pages.get(i), bytes, getOffset(fetch, i));
+    fetch.range = range;
+    boolean isShort = fetch.pages.size() <= SLICE_PAGE_COUNT;
+    if (isShort) {
+      offerSlice(fetch);
+    } else {
+      arrivedFetches.add(fetch);
+      if (arrivedFetches.size() == 1) {
+        cacheThread.execute(this::offerNextSlice);
       }
-      for (Waiter waiter : fetch.waiters) {
-        waiter.visitor.visitPage(bytes, getOffset(fetch, fetch.pages.indexOf(waiter.page)));
-      }
-    } catch (RuntimeException error) {
-      fetch.waiters.forEach(waiter -> waiter.request.completeExceptionally(error));
-      fetch.completion.completeExceptionally(error);
     }
-    fetch.completion.complete(null);
+    fetch.waiters.forEach(waiter -> answerWaiter(fetch, waiter));
+    fetch.waiters.clear();
+    if (isShort) {
+      finishFetch(fetch);
+    }
+  }
+
+  private static void answerWaiter(Fetch fetch, Waiter waiter) {
+    try {
+      waiter.visitor.visitPage(fetch.getBytes(), getOffset(fetch, fetch.pages.indexOf(waiter.page)));
+    } catch (RuntimeException error) {
+      waiter.request.completeExceptionally(error);
+    }
+  }
+
+  private void offerNextSlice() {
+    Fetch fetch = arrivedFetches.element();
+    offerSlice(fetch);
+    if (fetch.offeredPageCount == fetch.pages.size()) {
+      arrivedFetches.remove();
+    }
+    if (!arrivedFetches.isEmpty()) {
+      cacheThread.execute(this::offerNextSlice);
+    }
+    if (fetch.offeredPageCount == fetch.pages.size()) {
+      finishFetch(fetch);
+    }
+  }
+
+  private void offerSlice(Fetch fetch) {
+    int endIndex = Math.min(fetch.pages.size(), fetch.offeredPageCount + SLICE_PAGE_COUNT);
+    while (fetch.offeredPageCount < endIndex) {
+      int pageIndex = fetch.offeredPageCount++;
+      CachedPage page = fetch.pages.get(pageIndex);
+      releasePage(fetch, page);
+      try {
+        ranker.offerPage(page, fetch.getBytes(), getOffset(fetch, pageIndex));
+      } catch (RuntimeException error) {
+        fetch.offerFailure = error;
+      }
+    }
+  }
+
+  private void releasePage(Fetch fetch, CachedPage page) {
+    page.pendingReadCount--;
+    fetchesByPage.remove(page, fetch);
+  }
+
+  private static void finishFetch(Fetch fetch) {
+    fetch.pages.getFirst().version.pendingReadCount--;
+    requireNonNull(fetch.range).close();
+    if (fetch.offerFailure != null) {
+      fetch.completion.completeExceptionally(fetch.offerFailure);
+    } else {
+      fetch.completion.complete(null);
+    }
   }
 
   private static int getOffset(Fetch fetch, int pageIndex) {
