@@ -127,6 +127,7 @@ start of the warm-up. The two restarts default to all readers and 0 s, and the o
 | `republish`, `updates` | Replaces `high-value`, or changes `opted-out` every second |
 | `cold-count`, `cold-counts` | Runs one count, or four at a time, of three large segments that no check uses |
 | `cold-campaigns`, `warmed-campaigns` | Starts six shuffled campaigns on uncached audiences of 1-50 million ids, without or after `roost warm`, at half of the rate in all. It reports the share of their checks that took 20 ms or more, second by second. |
+| `replaced-campaigns` | Replaces twelve audiences of the dataset, and then runs shuffled campaigns on them at twice the rate. Their checks count in the run's percentiles. |
 | `scans` | Times cold, cached and pruned counts, a split, a union of 256 segments and three exports |
 | `overload=PATTERN` | A second client runs 1, 2, 5 and 16 times the callers that saturate the readers, with `cached-checks`, `cold-checks`, `cached-batches`, `cold-batches` or `counts` |
 | `side-traffic=PATTERN` | Adds `retries`, `random-batches`, `hot-ids` or `wide-expression`, or a campaign: `ascending`, `descending`, `strided`, `split-ranges`, `ordered-batches` or `shuffled-batches` |

@@ -49,7 +49,8 @@ class BenchProcessTest {
               cluster,
               "bench --rate=500 --zones=2 --duration=24 --scenario=stall@2+3 --scenario=pause@4+3"
                   + " --scenario=republish@11 --scenario=cold-counts@12+3 --scenario=kill:zone@17+2"
-                  + " --scenario=warmed-campaigns@8+2 --scenario=rolling-restart:1@30 --output-directory=report");
+                  + " --scenario=warmed-campaigns@8+2 --scenario=replaced-campaigns@23+2"
+                  + " --scenario=rolling-restart:1@30 --output-directory=report");
       // The directory is deleted after a failure too, and only these show why a reader exited.
       for (String logName : List.of("reader-0.log", "reader-1.log")) {
         System.out.print(Files.readString(directory.resolve("report").resolve(logName)));
@@ -61,6 +62,7 @@ class BenchProcessTest {
           .contains("Last port opened", "Reads of global segments")
           .contains("Calls inside their zone", "Republished global", " 0 wrong, 0 stale")
           .containsPattern("Ended warmed-campaigns: warmed at least .* by second: [0-9.]+ [0-9.]+")
+          .containsPattern("replaced-campaigns .* audiences with [1-9]\\d* ids")
           .containsPattern("Warmed the driver with [1-9]")
           .doesNotContain("Fault: pause 1 of 2, seconds 4-")
           .containsPattern("Busiest reader over the mean +requests 1\\.\\d+x")
