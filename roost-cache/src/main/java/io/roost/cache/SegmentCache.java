@@ -73,6 +73,7 @@ public final class SegmentCache {
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("roost-cache").daemon().factory()));
+    controller.pageLoader.setNanoClock(System::nanoTime);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.roost.protocol.ErrorCode;
 import io.roost.storage.SegmentVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,30 @@ class PrefetchTest {
     assertThat(waiting.join()).isLessThan(10);
     assertThat(late.join()).isLessThan(10);
     assertThat(countPages.getAsLong()).isGreaterThan(directory.getPageCount() / 3);
+  }
+
+  @Test
+  void slowTasksLeaveMostOfTheThreadToArrivedPages() {
+    var otherTaskCount = new AtomicLong();
+    LongSupplier countPages = () -> fixture.cache.getStatistics().pageCount();
+    // Each other task takes as long as ten pages.
+    fixture.cache.controller.pageLoader.setNanoClock(
+        () -> countPages.getAsLong() + 10 * otherTaskCount.get());
+    offerPage(0);
+    var _ = fixture.applyRate(version, 1000);
+    fixture.cache.cacheThread.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (countPages.getAsLong() < directory.getPageCount()
+                && otherTaskCount.incrementAndGet() < directory.getPageCount()) {
+              fixture.cache.cacheThread.execute(this);
+            }
+          }
+        });
+    fixture.runTasks();
+
+    assertThat(10 * otherTaskCount.get()).isLessThan(directory.getPageCount() / 2);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,14 @@ public final class PageLoader {
   /** About what the cache thread can verify, convert and copy. */
   private static final double MAX_BYTES_PER_SECOND = 256 << 20;
 
-  /** The pages that one task offers to the cache, in about a millisecond. */
+  /** Offering these pages to the cache takes under a millisecond. */
   private static final int SLICE_PAGE_COUNT = 4;
+
+  /**
+   * The time for arrived pages over that for all other tasks, on a busy thread. Only cached pages
+   * end a flood of misses, which would otherwise starve their conversion.
+   */
+  private static final int OFFER_TIME_RATIO = 4;
 
   /** Receives a verified page, whose bytes are valid only during the call. */
   public interface PageVisitor {
@@ -101,6 +108,7 @@ public final class PageLoader {
   /** The reads with pages left to offer. One task for the first is queued unless it is empty. */
   private final Queue<Fetch> arrivedFetches = new ArrayDeque<>();
 
+  private LongSupplier nanoClock = () -> 0;
   private ToDoubleFunction<String> rateLimits = _ -> Double.POSITIVE_INFINITY;
 
   public PageLoader(
@@ -109,6 +117,11 @@ public final class PageLoader {
     this.cacheThread = cacheThread;
     this.clock = clock;
     this.ranker = ranker;
+  }
+
+  /** Sets the clock that times the cache thread's tasks. By default they take no time. */
+  public void setNanoClock(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
   }
 
   public void setRateLimits(ToDoubleFunction<String> rateLimits) {
@@ -240,7 +253,7 @@ public final class PageLoader {
     } else {
       arrivedFetches.add(fetch);
       if (arrivedFetches.size() == 1) {
-        cacheThread.execute(this::offerNextSlice);
+        scheduleOffers();
       }
     }
     fetch.waiters.forEach(waiter -> answerWaiter(fetch, waiter));
@@ -258,17 +271,26 @@ public final class PageLoader {
     }
   }
 
-  private void offerNextSlice() {
-    Fetch fetch = arrivedFetches.element();
-    offerSlice(fetch);
-    if (fetch.offeredPageCount == fetch.pages.size()) {
-      arrivedFetches.remove();
-    }
-    if (!arrivedFetches.isEmpty()) {
-      cacheThread.execute(this::offerNextSlice);
-    }
-    if (fetch.offeredPageCount == fetch.pages.size()) {
-      finishFetch(fetch);
+  private void scheduleOffers() {
+    long queuedNanos = nanoClock.getAsLong();
+    cacheThread.execute(() -> offerArrivedPages(nanoClock.getAsLong() - queuedNanos));
+  }
+
+  /** Offers one slice, or more if other tasks have delayed this one by {@code delayNanos}. */
+  private void offerArrivedPages(long delayNanos) {
+    long endNanos = nanoClock.getAsLong() + OFFER_TIME_RATIO * delayNanos;
+    try {
+      do {
+        Fetch fetch = arrivedFetches.element();
+        offerSlice(fetch);
+        if (fetch.offeredPageCount == fetch.pages.size()) {
+          finishFetch(arrivedFetches.remove());
+        }
+      } while (!arrivedFetches.isEmpty() && nanoClock.getAsLong() - endNanos < 0);
+    } finally {
+      if (!arrivedFetches.isEmpty()) {
+        scheduleOffers();
+      }
     }
   }
 
