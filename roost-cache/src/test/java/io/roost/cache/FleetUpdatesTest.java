@@ -83,6 +83,7 @@ class FleetUpdatesTest {
     var _ = fixture.assignFleet(4, Map.of("a", SegmentRule.ALL_READERS), 0);
     while (measureMissingHitRate() > 0) {
       reads.removeFirst().run();
+      fixture.runTasks();
     }
     assertThat(isCached(version)).isTrue();
   }

@@ -74,7 +74,7 @@ class PrefetchTest {
   }
 
   @Test
-  void slowTasksLeaveMostOfTheThreadToArrivedPages() {
+  void slowTasksLeaveHalfOfTheThreadToArrivedPages() {
     var otherTaskCount = new AtomicLong();
     LongSupplier countPages = () -> fixture.cache.getStatistics().pageCount();
     // Each other task takes as long as ten pages.
@@ -94,7 +94,7 @@ class PrefetchTest {
         });
     fixture.runTasks();
 
-    assertThat(10 * otherTaskCount.get()).isLessThan(directory.getPageCount() / 2);
+    assertThat(10 * otherTaskCount.get()).isLessThan(directory.getPageCount() * 5 / 4);
   }
 
   @Test

@@ -52,12 +52,6 @@ public final class PageLoader {
   /** Offering these pages to the cache takes under a millisecond. */
   private static final int SLICE_PAGE_COUNT = 4;
 
-  /**
-   * The time for arrived pages over that for all other tasks, on a busy thread. Only cached pages
-   * end a flood of misses, which would otherwise starve their conversion.
-   */
-  private static final int OFFER_TIME_RATIO = 4;
-
   /** Receives a verified page, whose bytes are valid only during the call. */
   public interface PageVisitor {
     void visitPage(MemorySegment source, long offset);
@@ -237,7 +231,8 @@ public final class PageLoader {
     return fetch;
   }
 
-  private void receiveRange(Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
+  private void receiveRange(
+      Fetch fetch, @Nullable FetchedRange range, @Nullable Throwable failure) {
     demandFetches.remove(fetch);
     awaitedFetches.remove(fetch);
     if (failure != null) {
@@ -265,7 +260,8 @@ public final class PageLoader {
 
   private static void answerWaiter(Fetch fetch, Waiter waiter) {
     try {
-      waiter.visitor.visitPage(fetch.getBytes(), getOffset(fetch, fetch.pages.indexOf(waiter.page)));
+      waiter.visitor.visitPage(
+          fetch.getBytes(), getOffset(fetch, fetch.pages.indexOf(waiter.page)));
     } catch (RuntimeException error) {
       waiter.request.completeExceptionally(error);
     }
@@ -276,9 +272,12 @@ public final class PageLoader {
     cacheThread.execute(() -> offerArrivedPages(nanoClock.getAsLong() - queuedNanos));
   }
 
-  /** Offers one slice, or more if other tasks have delayed this one by {@code delayNanos}. */
+  /**
+   * Offers slices for as long as other tasks have delayed this one, and at least one. Only cached
+   * pages end a flood of misses, so they must get half of a busy thread.
+   */
   private void offerArrivedPages(long delayNanos) {
-    long endNanos = nanoClock.getAsLong() + OFFER_TIME_RATIO * delayNanos;
+    long endNanos = nanoClock.getAsLong() + delayNanos;
     try {
       do {
         Fetch fetch = arrivedFetches.element();
