@@ -24,7 +24,8 @@ All runs had idle priority beside benchmarks on the same cores, so they show the
 | 0.7.0, with the first calibration | 5,894 | Passed, 39 s after the restart |
 | b07fb211 | 68,387 | Passed after 51 s |
 | 0.7.0, planted: `-Xint` from the restart on | 30,562 | Failed: no answer in second 120 |
+| b07fb211, with the same fault | 62,312 | Failed in second 120 |
 
-**Limits.** The check assumes that the cores keep a third of the speed that they had during the calibration. In the planted run, a benchmark took nearly all of them just after it,
+**Limits.** The check assumes that the cores keep a third of the speed that they had during the calibration. In the first planted run, a benchmark took nearly all of them just after it,
 and even the warm fleet failed for 90 s. CI gives the check a lane of its own, which only the mostly idle fleet check shares.
 The data is 8 MiB, and nothing is published, so the check covers neither a store's throttling nor a large catalog. Its time on idle cores was not measured.

@@ -43,8 +43,9 @@ All had idle priority beside benchmarks.
 | Run | Result |
 | --- | --- |
 | 200 simulated seeds | No violation, with 1,305 refused loads, 49 refused updates and 241 due marks |
+| 1,000 more, from 7000, on b07fb211 | No violation |
 | `--scenario writes --duration 20s --seed 5201` | Passed, with 21 refusals and 13 committed default starts |
 | `--duration 45s --rate 1000 --seed 5202` | 75 refusals and 50 default starts, and no violation of these rules. It took 14 minutes and **failed** P9: two counts timed out after 60 s, and a client could not connect. Starved cores are the likely cause. |
 
-**Not covered.** No query load of those runs met an addition, so the repeat in `Publishers` has not run, and its rule has only unit tests.
+**Not covered.** No query load of those runs met an addition, so that rule has only unit tests. `Publishers` alone, on real processes, was refused and then won with its start.
 The fault test no longer sends the request of a 0.6.0 Python client, which gets a default start for any load id.
