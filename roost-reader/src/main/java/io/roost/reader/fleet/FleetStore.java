@@ -2,6 +2,7 @@ package io.roost.reader.fleet;
 
 import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.stream.Collectors.toSet;
 
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.reader.fleet.planner.RateEstimator;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -82,6 +84,17 @@ public class FleetStore {
 
   CompletableFuture<?> deleteRegistration(Registration self) {
     return runAsync(() -> store.delete(self.getKey()), executor);
+  }
+
+  /** Returns a test that is false for the processes that have exited after a drain. Never fails. */
+  CompletableFuture<Predicate<Registration>> readRegistrations() {
+    return supplyAsync(
+            () ->
+                store.list(Registration.PREFIX).stream()
+                    .flatMap(object -> Registration.parseKey(object.key()).stream())
+                    .collect(toSet()),
+            executor)
+        .handle((registrations, failure) -> failure == null ? registrations::contains : _ -> true);
   }
 
   CompletableFuture<Boolean> hasRegistration(Registration peer) {

@@ -16,7 +16,7 @@ import java.util.List;
 /**
  * The planner's reply to a {@link ReportMessage}.
  *
- * @param saveId changes whenever the planner has written the {@link SavedAssignment}
+ * @param saveId changes whenever the planner has written new rates to the {@link SavedAssignment}
  * @param changeId identifies the planner's latest rate change
  * @param rateChanges the changes that the reader has not received yet
  * @param suspects members that the reader should try to reach

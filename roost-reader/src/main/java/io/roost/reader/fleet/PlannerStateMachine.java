@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,10 @@ final class PlannerStateMachine extends StateMachine {
 
   private final FleetStore store;
   private final SplittableRandom random;
+
+  /** Is read beside the saved assignment, and only by a reader that has just started. */
+  private final CompletableFuture<Predicate<Registration>> registrations;
+
   private final List<SegmentRate> changes = new ArrayList<>();
   private final Set<Member> probedMembers = new HashSet<>();
 
@@ -68,6 +73,10 @@ final class PlannerStateMachine extends StateMachine {
   private boolean hasRefusedRenewal;
   private long changeId;
   private long saveId;
+
+  /** Whether the rates have changed since the last save that succeeded. */
+  private boolean hasNewRates;
+
   private Iterator<SegmentVersion> unscannedVersions = Collections.emptyIterator();
   private @Nullable CatalogProfile partialProfile;
   private long nextScanTick;
@@ -81,6 +90,7 @@ final class PlannerStateMachine extends StateMachine {
     random = new SplittableRandom(self.incarnation() + scheduler.getNanos());
     changeId = random.nextLong();
     saveId = random.nextLong();
+    registrations = assignment == null ? store.readRegistrations() : new CompletableFuture<>();
     if (assignment != null) {
       Planner created = createPlanner(assignment, /* isSaved= */ false);
       created.restoreSilence(
@@ -162,7 +172,8 @@ final class PlannerStateMachine extends StateMachine {
   }
 
   /**
-   * Saves the rates, and lets another reader take the lease at once. After a failure it expires.
+   * Tries to save the rates, and lets another reader take the lease at once. After a failure the
+   * lease expires.
    */
   CompletableFuture<Void> releaseLease() {
     isStopping = true;
@@ -170,6 +181,7 @@ final class PlannerStateMachine extends StateMachine {
         CompletableFuture.allOf(lastSave, lastLeaseUpdate)
             .handle((_, _) -> true)
             .thenComposeAsync(_ -> saveAssignment(), scheduler)
+            .handle((_, _) -> true)
             .thenCompose(_ -> store.readLease())
             .thenCompose(lease ->
                 isHeldByOther(lease)
@@ -272,6 +284,7 @@ final class PlannerStateMachine extends StateMachine {
     saveTick = tickCount;
     savedAssignment = Assignment.EMPTY;
     Assignment assignment = planner.getAssignmentToSave();
+    hasNewRates |= planner.hasUnsavedRates();
     Function<Stream<String>, List<SegmentRate>> rates = planner.startSave();
     KeyDistribution keyWeights = planner.getKeyWeights();
     RangeLoad rangeLoad = planner.getRangeLoad();
@@ -285,7 +298,9 @@ final class PlannerStateMachine extends StateMachine {
         .thenRunAsync(
             () -> {
               savedAssignment = assignment;
-              saveId++;
+              // Every reader downloads and applies all rates when this id changes.
+              saveId += hasNewRates ? 1 : 0;
+              hasNewRates = false;
             },
             scheduler);
   }
@@ -323,7 +338,15 @@ final class PlannerStateMachine extends StateMachine {
     Stream<Member> savedMembers =
         Stream.of(base.serving(), base.target())
             .flatMap(placement -> placement.topology().getMembers().stream());
-    return probeMembers(created, savedMembers.filter(_ -> isSaved))
+    // A probe of an address that no machine has any more takes the whole message timeout.
+    return registrations
+        .thenComposeAsync(
+            isRegistered ->
+                probeMembers(
+                    created,
+                    savedMembers.filter(
+                        member -> isSaved && isRegistered.test(Registration.of(member)))),
+            scheduler)
         .thenRunAsync(
             () -> {
               if (isSaved) {

@@ -13,12 +13,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -59,7 +61,7 @@ public record SavedAssignment(
 
   public byte[] encode() {
     var bytes = new ByteArrayOutputStream();
-    try (var output = new DataOutputStream(new GZIPOutputStream(bytes))) {
+    try (var output = new DataOutputStream(new FastGzipStream(bytes))) {
       output.writeByte(FORMAT_VERSION);
       writeBlock(
           output,
@@ -117,6 +119,14 @@ public record SavedAssignment(
 
   private static byte[] readBlock(DataInputStream input) throws IOException {
     return input.readNBytes(input.readInt());
+  }
+
+  /** A stopping planner holds the lease while it saves, and most of that time is compression. */
+  private static final class FastGzipStream extends GZIPOutputStream {
+    FastGzipStream(OutputStream output) throws IOException {
+      super(output);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
   }
 
   /** Takes a third of the heap that decoded rates would. */

@@ -20,6 +20,7 @@ import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.LocalAssignment;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.RangeLoad;
+import io.roost.protocol.placement.SegmentLoad;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.SegmentRule;
 import io.roost.protocol.placement.Topology;
@@ -114,6 +115,7 @@ final class MemberStateMachineTest {
   private String damagedKey;
 
   private int damagedReadCount;
+  private String unwritableKey;
 
   @BeforeEach
   void startMember() {
@@ -206,6 +208,45 @@ final class MemberStateMachineTest {
     assertThat(backend.get(SavedAssignment.KEY)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStartingPlannerWaitsOnlyForSavedMembersThatAreRegistered(boolean isRegistered) {
+    if (isRegistered) {
+      store.addRegistration(Registration.of(PEER)).join();
+    }
+    restartFleet();
+
+    assertThat(driver.getMembers().contains(SELF)).isEqualTo(!isRegistered);
+  }
+
+  @Test
+  void onlyASaveOfNewRatesMakesReadersDownloadThem() {
+    restartFleet();
+    long saveId = sendPeerReport().saveId();
+    String etag = backend.get(SavedAssignment.KEY).orElseThrow().etag();
+    runTicks(1100);
+    assertThat(backend.get(SavedAssignment.KEY).orElseThrow().etag()).isNotEqualTo(etag);
+    assertThat(sendPeerReport().saveId()).isEqualTo(saveId);
+
+    load = new LoadReport(List.of(new SegmentLoad("hot", 1, 1)), Map.of());
+    for (int second = 0; second < 5; second++) {
+      var _ = sendPeerReport();
+      runTicks(1000);
+    }
+    assertThat(sendPeerReport().saveId()).isNotEqualTo(saveId);
+  }
+
+  @Test
+  void aStoppingPlannerReleasesTheLeaseAfterAFailedSave() {
+    restartFleet();
+    unwritableKey = SavedAssignment.KEY;
+    CompletableFuture<?> drain = driver.drain();
+    runTicks(10_000);
+
+    assertThat(drain).isCompleted();
+    assertThat(store.readLease().join().writtenAtMillis()).isZero();
+  }
+
   @Test
   void aPlannerLosesItsLeaseIfNeitherReportsNorProbesArrive() {
     assertThat(contestLease(/* answersProbes= */ false)).isEqualTo(Registration.of(PEER));
@@ -225,13 +266,9 @@ final class MemberStateMachineTest {
     reportError = ErrorCode.READER_UNAVAILABLE;
     assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
     reportError = null;
-    store.addRegistration(Registration.of(PEER)).join();
-    var status = new MemberStatus(PEER, false, false, 1 << 30, 0, List.of());
     for (int attempt = 0; attempt < 40; attempt++) {
       if (receivesReports) {
-        var _ =
-            driver.handleReport(
-                new ReportMessage(status, LoadReport.EMPTY, List.of(), 0, List.of(), 1));
+        var _ = sendPeerReport();
       }
       tryTakeLease(joiner);
     }
@@ -432,6 +469,25 @@ final class MemberStateMachineTest {
     return store.readLease().join().holder();
   }
 
+  /** Lets this reader take a free lease, with {@link #TOPOLOGY} as the saved one. */
+  private void restartFleet() {
+    var saved =
+        SavedAssignment.of(assignment, List.of(), KeyDistribution.UNIFORM, RangeLoad.UNIFORM);
+    store.saveAssignment(() -> saved).join();
+    backend.delete(PlannerLease.KEY);
+    runTicks(1000);
+  }
+
+  private PlanMessage sendPeerReport() {
+    store.addRegistration(Registration.of(PEER)).join();
+    var status = new MemberStatus(PEER, false, false, 1 << 30, TOPOLOGY.getId(), List.of());
+    CompletableFuture<PlanMessage> plan =
+        driver.handleReport(
+            new ReportMessage(status, LoadReport.EMPTY, List.of(), 0, List.of(), 1));
+    runTicks(1);
+    return plan.resultNow();
+  }
+
   /** Acts for half a second as a {@code reader} that cannot reach this one. */
   private void tryTakeLease(Member reader) {
     PlannerLease update =
@@ -482,6 +538,9 @@ final class MemberStateMachineTest {
       if (operation == Operation.GET && key.equals(damagedKey)) {
         damagedReadCount++;
         throw new StoreException(StoreException.Kind.THROTTLED, "503 SlowDownRead for " + key);
+      }
+      if (operation == Operation.PUT && key.equals(unwritableKey)) {
+        throw new StoreException(StoreException.Kind.UNAVAILABLE, "timeout for " + key);
       }
       T response = request.get();
       if (operation == Operation.PUT && key.equals(damagedKey)) {
