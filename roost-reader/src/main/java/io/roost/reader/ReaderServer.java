@@ -327,6 +327,7 @@ public final class ReaderServer implements AutoCloseable {
             cache,
             catalog,
             warmUp,
+            admission::hasCheckBacklog,
             checks::drainForwardedCounts,
             fetcher::getRateLimit,
             fetcher::scaleRateLimit));

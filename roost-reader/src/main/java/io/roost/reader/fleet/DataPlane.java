@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public interface DataPlane {
       SegmentCache cache,
       Catalog catalog,
       Future<?> warmUp,
+      BooleanSupplier hasCheckBacklog,
       Supplier<Map<List<String>, Integer>> drainForwardedCounts,
       DoubleSupplier readLimit,
       DoubleConsumer scaleReadLimit) {
@@ -86,6 +88,13 @@ public interface DataPlane {
 
       @Override
       public CompletableFuture<LoadProgress> measureProgress(@Nullable String segment) {
+        // In a cold start the present replicas are no warmer than the next ones, so a new rule
+        // should serve at once. Until then both would load its segment, and checks be forwarded.
+        if (segment != null
+            && hasCheckBacklog.getAsBoolean()
+            && cache.getStatistics().evictionCount() == 0) {
+          return CompletableFuture.completedFuture(new LoadProgress(0, 0, 0));
+        }
         return warmUp.isDone()
             ? cache.measureProgress(segment)
             : CompletableFuture.completedFuture(LoadProgress.UNKNOWN);

@@ -98,6 +98,7 @@ public final class SimulatedReader implements Catalog {
               cache,
               this,
               CompletableFuture.allOf(),
+              /* hasCheckBacklog= */ () -> false,
               this::drainForwardedCounts,
               pageSource.queue::getRateLimit,
               pageSource.queue::scaleRateLimit));
