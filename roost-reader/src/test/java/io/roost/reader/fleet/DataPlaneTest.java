@@ -24,7 +24,13 @@ class DataPlaneTest {
     var hasCheckBacklog = new AtomicBoolean();
     DataPlane plane =
         DataPlane.of(
-            cache, null, CompletableFuture.allOf(), hasCheckBacklog::get, Map::of, () -> 0, _ -> {});
+            cache,
+            null,
+            CompletableFuture.allOf(),
+            hasCheckBacklog::get,
+            Map::of,
+            () -> 0,
+            _ -> {});
     assertThat(plane.measureProgress("a")).isNotDone();
 
     hasCheckBacklog.set(true);
