@@ -63,8 +63,14 @@ final class FleetUpdates {
       List<SegmentRate> rates, Function<String, @Nullable SegmentVersion> findLatestVersion) {
     int minStandbyRank = versions.prefetcher.getMinRank(Role.STANDBY);
     for (SegmentRate rate : rates) {
-      SegmentVersion version =
-          usesRates && isValid(rate) ? findLatestVersion.apply(rate.segment()) : null;
+      // Most rates are too low for a full metadata budget, and the catalog lookup is their main
+      // cost.
+      boolean isUseful =
+          usesRates
+              && isValid(rate)
+              && (index.findNewest(rate.segment()) != null
+                  || versions.hasMetadataBudget(rate.probeRate()));
+      SegmentVersion version = isUseful ? findLatestVersion.apply(rate.segment()) : null;
       if (version != null
           && (index.findVersion(version) != null
               || shouldAddVersion(version, rate, minStandbyRank))) {

@@ -59,6 +59,25 @@ class FleetUpdatesTest {
   }
 
   @Test
+  void looksUpNoUnknownSegmentWhileTheMetadataBudgetIsFull() {
+    var _ = fixture.applyRate(addObject("known", 1000), 1);
+    fixture.runTasks();
+    fixture.cache.setMetadataLimit(1);
+    List<String> lookups = new ArrayList<>();
+
+    var _ =
+        fixture.cache.applyRates(
+            List.of(new SegmentRate("known", 1, 1, 100), new SegmentRate("unknown", 1, 1, 100)),
+            segment -> {
+              lookups.add(segment);
+              return null;
+            });
+    fixture.runTasks();
+
+    assertThat(lookups).containsExactly("known");
+  }
+
+  @Test
   void prefetchesItsOwnPartitionsOfASegmentThatItHasNeverProbed() {
     LocalAssignment assignment = fixture.assignFleet(4, Map.of("a", new SegmentRule(false, 2)), 0);
     SegmentVersion version = addObject("a", IDS.length);

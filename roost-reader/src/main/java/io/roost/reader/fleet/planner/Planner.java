@@ -197,9 +197,13 @@ public final class Planner {
 
   /**
    * Returns whether to replace {@code saved}. A change of members does not wait, because a starting
-   * reader that takes the lease knows them only from the store.
+   * reader that takes the lease knows them only from the store. The arrivals of a restart do wait:
+   * that reader would find a restart too, and each save encodes all rates while cores are scarce.
    */
   public boolean isSaveDue(Assignment saved, int ticksSinceSave) {
+    if (isRestarting) {
+      return false;
+    }
     return !AssignmentCodec.getTopologyIds(getAssignmentToSave())
             .equals(AssignmentCodec.getTopologyIds(saved))
         || (ticksSinceSave >= getRateIntervalTicks()

@@ -154,6 +154,21 @@ final class PlannerTest {
   }
 
   @Test
+  void aRestartedFleetSavesItsMembersOnlyOnceItIsWarm() {
+    Assignment saved = createAssignment(0, 3);
+    Planner planner = restorePlanner(saved, List.of());
+    List<Member> restarted =
+        createMembers(0, 3).stream()
+            .map(old -> new Member(old.id(), old.address(), old.incarnation() + 100, old.zone()))
+            .toList();
+    runTicks(planner, TICKS_PER_SECOND, restarted, 0);
+    assertThat(planner.isSaveDue(saved, TICKS_PER_SECOND)).isFalse();
+
+    runTicks(planner, 1, restarted, restarted.size());
+    assertThat(planner.isSaveDue(saved, TICKS_PER_SECOND)).isTrue();
+  }
+
+  @Test
   void aRestartedFleetKeepsItsSavedRatesUntilItIsWarm() {
     Planner planner = restorePlanner(createAssignment(0, 1), List.of());
     PlannerFixture.restoreRates(planner, new SegmentRate("refused", 100, 100, 100));
