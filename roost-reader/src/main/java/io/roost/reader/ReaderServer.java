@@ -433,6 +433,11 @@ public final class ReaderServer implements AutoCloseable {
     return services.fleet().getSelf().address();
   }
 
+  /** Returns whether the first attempt to load the catalog is still running. */
+  public boolean isStarting() {
+    return services.resolver().isStarting();
+  }
+
   /** Returns what {@code /readyz} reports. */
   public boolean isReady() {
     return services.monitor().isReady();

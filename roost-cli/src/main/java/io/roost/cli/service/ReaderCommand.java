@@ -6,6 +6,7 @@ import io.roost.cli.options.Sizes;
 import io.roost.cli.options.StoreOptions;
 import io.roost.cli.options.TokenSources;
 import io.roost.cli.warmup.ReaderWarmUp;
+import io.roost.cli.warmup.RequestClasses;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
@@ -124,6 +125,11 @@ final class ReaderCommand implements Callable<Integer> {
     Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
     CompilerPriority.lowerOptimizingCompiler();
     var warmUp = new CompletableFuture<Void>();
+    if (warmUpSeconds == 0) {
+      warmUp.complete(null);
+    } else {
+      RequestClasses.initializeAll();
+    }
     var server = new ReaderServer(settings, diskSettings, location::openForPolling, warmUp);
     server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
@@ -133,7 +139,11 @@ final class ReaderCommand implements Callable<Integer> {
         server.getAddress(),
         settings.memory().cacheBytes() >> 20,
         settings.memory().limitBytes() >> 20);
-    if (warmUpSeconds > 0) {
+    // By then a fleet under load has sent a query, and sample requests would only delay it.
+    while (server.isStarting() && !warmUp.isDone()) {
+      Thread.sleep(20);
+    }
+    if (!warmUp.isDone()) {
       ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds), warmUp);
     }
     warmUp.complete(null);

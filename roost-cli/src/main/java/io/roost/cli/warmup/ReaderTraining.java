@@ -18,24 +18,23 @@ import org.apache.commons.io.file.PathUtils;
  * warm-up, and the start of a reader on a temporary test store.
  */
 final class ReaderTraining {
-  private static final int COLD_START_COUNT = 5;
-  private static final int ROUND_COUNT = 24;
+  private static final int START_COUNT = 6;
 
   private ReaderTraining() {}
 
   static void main() throws IOException, InterruptedException, ExecutionException {
+    RequestClasses.initializeAll();
     Main.createCommandLine("reader").parseArgs("reader", "--listen=127.0.0.1:0");
-    // The cache keeps profiles only of the methods that become hot in this run.
-    for (int index = 0; index < COLD_START_COUNT; index++) {
-      new ReaderWarmUp(true).runRounds(ROUND_COUNT);
-    }
     System.setProperty("aws.accessKeyId", "training");
     System.setProperty("aws.secretAccessKey", "training");
     Path directory = Files.createTempDirectory("roost-training-");
-    try (TestStore store = TestStore.start(directory);
+    // The cache keeps profiles only of the methods that become hot in this run.
+    new ReaderWarmUp(directory.resolve("disks"))
+        .runRounds(START_COUNT * ReaderWarmUp.TRAINING_ROUNDS_PER_START);
+    try (TestStore store = TestStore.start(directory.resolve("store"));
         var reader =
             new ReaderServer(
-                SampleFleet.createSettings(""),
+                SampleFleet.createSettings("training", ""),
                 StoreLocation.parse("s3://training", store.getEndpoint().toString())
                     ::openForPolling)) {
       Polling.waitUntil(reader::isReady);

@@ -10,6 +10,7 @@ import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.InMemoryObjectStore;
 import io.roost.storage.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ public final class ReaderWarmUp {
   private static final int ROUND_COUNT = 48;
 
   private static final int ROUNDS_PER_CLIENT = 4;
+  static final int TRAINING_ROUNDS_PER_START = 5 * ROUNDS_PER_CLIENT;
   private static final Duration SHUTDOWN_DURATION = Duration.ofMillis(200);
   private static final int AUDIENCE_COUNT = 11;
   private static final int TRAINING_AUDIENCE_COUNT = 400;
@@ -42,22 +45,24 @@ public final class ReaderWarmUp {
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(1);
 
   private final AtomicInteger completedRoundCount = new AtomicInteger();
-  private final boolean isTraining;
+  private final @Nullable Path trainingDirectory;
 
   /** Ends the rounds even if a library has cleared the interrupt status. */
   private volatile boolean isCancelled;
 
   /**
-   * A training run has time for many first reads of segments, and for its readers to form a fleet.
+   * A training run has time for many segments, and for a fleet that restarts on its disk caches.
+   *
+   * @param trainingDirectory receives those caches, or null for the warm-up of a real reader
    */
-  ReaderWarmUp(boolean isTraining) {
-    this.isTraining = isTraining;
+  ReaderWarmUp(@Nullable Path trainingDirectory) {
+    this.trainingDirectory = trainingDirectory;
   }
 
   /** Warms up until {@code timeout} or until {@code end} completes. A failure is only logged. */
   public static void warmUp(Duration timeout, CompletableFuture<Void> end)
       throws InterruptedException {
-    var warmUp = new ReaderWarmUp(false);
+    var warmUp = new ReaderWarmUp(null);
     long startNanos = System.nanoTime();
     try {
       warmUp.runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION), end);
@@ -98,6 +103,7 @@ public final class ReaderWarmUp {
   }
 
   void runRounds(int roundCount) throws IOException, InterruptedException, ExecutionException {
+    boolean isTraining = trainingDirectory != null;
     var store = new InMemoryObjectStore();
     var environment =
         new StorageEnvironment(
@@ -105,7 +111,7 @@ public final class ReaderWarmUp {
     try (var publisher = new Publisher(store, environment);
         var rangeServer = new RangeServer(store);
         ObjectStore rangeStore = rangeServer.getLocation().open();
-        var fleet = new SampleFleet(store, rangeStore)) {
+        var fleet = new SampleFleet(store, rangeStore, trainingDirectory)) {
       var traffic =
           new SampleTraffic(
               publisher, fleet.getToken(), isTraining ? TRAINING_AUDIENCE_COUNT : AUDIENCE_COUNT);
@@ -118,6 +124,12 @@ public final class ReaderWarmUp {
         Polling.waitUntil(fleet::isReady);
       }
       for (int clientIndex = 0; getCompletedRoundCount() < roundCount; clientIndex++) {
+        if (isTraining
+            && clientIndex > 0
+            && getCompletedRoundCount() % TRAINING_ROUNDS_PER_START == 0) {
+          fleet.stopReaders();
+          readers = List.of(fleet.startReader(), fleet.startReader());
+        }
         HostPort reader = readers.get(clientIndex % readers.size());
         try (RoostClient client =
             RoostClient.builder(reader.toString())

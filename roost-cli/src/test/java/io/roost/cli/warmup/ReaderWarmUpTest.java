@@ -18,7 +18,7 @@ class ReaderWarmUpTest {
   @Test
   void getsAnswersInEveryProtocolAndStopsItsReaders() throws Exception {
     Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
-    var warmUp = new ReaderWarmUp(false);
+    var warmUp = new ReaderWarmUp(null);
     warmUp.runRounds(1);
     assertThat(warmUp.getCompletedRoundCount()).isEqualTo(1);
     waitUntil(() ->
@@ -30,14 +30,14 @@ class ReaderWarmUpTest {
   @Test
   void stopsAtTimeoutAndRestoresLogging() throws Exception {
     PrintStream standardError = System.err;
-    var warmUp = new ReaderWarmUp(false);
+    var warmUp = new ReaderWarmUp(null);
     warmUp.runWithoutLogging(Integer.MAX_VALUE, Duration.ofMillis(100), new CompletableFuture<>());
     assertThat(System.err).isSameAs(standardError);
   }
 
   @Test
   void stopsWhenItsEndIsRequested() throws Exception {
-    var warmUp = new ReaderWarmUp(false);
+    var warmUp = new ReaderWarmUp(null);
     var end = new CompletableFuture<Void>();
     Thread.startVirtualThread(() -> {
       waitUntil(() -> warmUp.getCompletedRoundCount() > 0);
