@@ -70,6 +70,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,7 @@ public final class ReaderServer implements AutoCloseable {
 
   private static final int MAINTENANCE_INTERVAL_MILLIS = 100;
   private static final int BACKGROUND_QUEUE_SIZE = 32;
+  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** Opens a store client with a connection pool of its own. The reader closes it. */
   public interface StoreOpener {
@@ -99,6 +101,9 @@ public final class ReaderServer implements AutoCloseable {
   private final ReaderServices services;
   private final HttpApi httpApi;
   private final Listener listener;
+
+  /** Must not run before the reader owns its port, since it registers that address. */
+  private Runnable joinAction = () -> {};
 
   /** Starts a reader without a disk cache. */
   public ReaderServer(ReaderSettings settings, StoreOpener stores) {
@@ -112,8 +117,8 @@ public final class ReaderServer implements AutoCloseable {
   }
 
   /**
-   * Binds the port. In the background, the reader loads the catalog, joins the fleet and loads its
-   * share.
+   * Opens the port after the first attempt to load the catalog, or at once if it is 0. In the
+   * background, the reader then joins the fleet and loads its share.
    *
    * @param warmUp until it completes, the reader is neither warm nor ready. The first query
    *     completes it, because real traffic needs the CPU time and compiles the right code.
@@ -134,8 +139,13 @@ public final class ReaderServer implements AutoCloseable {
       closeActions.push(listener::close);
       services = startServices(settings, diskSettings, stores, eventLoops, listener, warmUp);
       httpApi = new HttpApi(services);
+      // Refusing a full load would take the CPU time that the catalog needs.
+      while (address.getPort() != 0 && services.resolver().isStarting()) {
+        LockSupport.parkNanos(START_POLL_INTERVAL.toNanos());
+      }
       listener.startAccepting(
           () -> new ProtocolSelector(services, httpApi), services.admission()::reportSaturation);
+      joinAction.run();
     } catch (RuntimeException failure) {
       close();
       throw failure;
@@ -252,8 +262,7 @@ public final class ReaderServer implements AutoCloseable {
       if (!warmUp.isDone()) {
         warmUp.complete(null);
       }
-      // A reader that cannot load a catalog has no assignment either. It serves by pointer reads.
-      if (fleet.getMembers().isEmpty() && (resolver.isStarting() || resolver.isReady())) {
+      if (isAwaitingPlan(fleet, resolver)) {
         throw new RoostException(
             ErrorCode.STORE_UNAVAILABLE, "This reader is not a member of the fleet yet");
       }
@@ -321,16 +330,18 @@ public final class ReaderServer implements AutoCloseable {
             fleet::getAssignment),
         backgroundShare::getPauseNanos);
     Catalog catalog = Catalog.of(resolver);
-    fleet.start(
-        catalog,
-        DataPlane.of(
-            cache,
-            catalog,
-            warmUp,
-            admission::hasCheckBacklog,
-            checks::drainForwardedCounts,
-            fetcher::getRateLimit,
-            fetcher::scaleRateLimit));
+    joinAction =
+        () ->
+            fleet.start(
+                catalog,
+                DataPlane.of(
+                    cache,
+                    catalog,
+                    warmUp,
+                    admission::hasCheckBacklog,
+                    checks::drainForwardedCounts,
+                    fetcher::getRateLimit,
+                    fetcher::scaleRateLimit));
     var scanRunner = new ScanRunner(resolver, scans, admission.getScanBudgets().pending(), fetcher);
     Executor background = startBackgroundThread();
     return new ReaderServices(
@@ -349,6 +360,11 @@ public final class ReaderServer implements AutoCloseable {
         monitor,
         memoryMonitor,
         background);
+  }
+
+  /** A reader that cannot load a catalog gets no plan either. It serves by pointer reads. */
+  private static boolean isAwaitingPlan(FleetDriver fleet, VersionResolver resolver) {
+    return fleet.getMembers().isEmpty() && (resolver.isStarting() || resolver.isReady());
   }
 
   private static long estimateRateBytes(FleetSettings settings, VersionResolver resolver) {
@@ -433,9 +449,11 @@ public final class ReaderServer implements AutoCloseable {
     return services.fleet().getSelf().address();
   }
 
-  /** Returns whether the first attempt to load the catalog is still running. */
-  public boolean isStarting() {
-    return services.resolver().isStarting();
+  /** Returns once the reader has a member list, or cannot get one for lack of a catalog. */
+  public void awaitFirstPlan() throws InterruptedException {
+    while (isAwaitingPlan(services.fleet(), services.resolver())) {
+      Thread.sleep(START_POLL_INTERVAL);
+    }
   }
 
   /** Returns what {@code /readyz} reports. */

@@ -9,6 +9,7 @@ import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.UnreachableException;
 import io.roost.protocol.HostPort;
 import io.roost.storage.StoreIdentity;
+import io.roost.storage.metadata.CatalogHead;
 import io.roost.storage.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,44 @@ class AddressReuseTest {
       startReader(foreignFleet, seed.getAddress());
 
       assertStoreMismatch(client);
+    }
+  }
+
+  @Test
+  void readerOpensItsPortAndRegistersOnlyWhenItHasLoadedTheCatalog() {
+    HostPort address = reserveAddress();
+    var violations = new ConcurrentLinkedQueue<String>();
+    var hasReadHead = new AtomicBoolean();
+    fleet.storeHook =
+        key -> {
+          if (key.equals(CatalogHead.KEY) && !hasReadHead.getAndSet(true) && isOpen(address)) {
+            violations.add("the port opened before the catalog was read");
+          } else if (key.startsWith("members/v1/") && !isOpen(address)) {
+            violations.add("the reader registered before its port opened");
+          }
+        };
+
+    startReader(fleet, address);
+
+    assertThat(hasReadHead).isTrue();
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void readerOpensItsPortDuringAStoreOutage() {
+    fleet.storeHook =
+        _ -> {
+          throw new StoreException(StoreException.Kind.THROTTLED, "the store is unavailable");
+        };
+    assertThat(isOpen(fleet.createReader(createSettings(reserveAddress())).getAddress())).isTrue();
+  }
+
+  private static boolean isOpen(HostPort address) {
+    try (var socket = new Socket()) {
+      socket.connect(address.toSocketAddress());
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -140,9 +140,7 @@ final class ReaderCommand implements Callable<Integer> {
         settings.memory().cacheBytes() >> 20,
         settings.memory().limitBytes() >> 20);
     // By then a fleet under load has sent a query, and sample requests would only delay it.
-    while (server.isStarting() && !warmUp.isDone()) {
-      Thread.sleep(20);
-    }
+    server.awaitFirstPlan();
     if (!warmUp.isDone()) {
       ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds), warmUp);
     }

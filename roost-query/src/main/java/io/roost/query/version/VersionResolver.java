@@ -149,7 +149,8 @@ public final class VersionResolver implements AutoCloseable {
 
   /** Returns whether the store answers polls and the catalog, if there is one, has been loaded. */
   public boolean isReady() {
-    return state.isStoreReachable(Timestamp.read(time)) && !isStarting();
+    return state.isStoreReachable(Timestamp.read(time))
+        && poller.getPhase() != CatalogPoller.Phase.STARTING;
   }
 
   /** Returns whether a store outage may be starting, or has ended within the last second. */
@@ -224,7 +225,7 @@ public final class VersionResolver implements AutoCloseable {
 
   /** Returns whether the first attempt to load the catalog is still running. */
   public boolean isStarting() {
-    return poller.getPhase() == CatalogPoller.Phase.STARTING;
+    return poller.getPhase() == CatalogPoller.Phase.STARTING && poller.getFailureCount() == 0;
   }
 
   /** Returns whether a recent poll shows {@code objectKey} as its segment's current object. */

@@ -1,6 +1,7 @@
 package io.roost.reader.net;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -50,14 +51,19 @@ public final class Listener implements AutoCloseable {
   private final Map<EventExecutor, EventLoopState> eventLoopStates = new ConcurrentHashMap<>();
   private final ConnectionLimiter limiter;
   private final Semaphore excessPeerPermits = new Semaphore(MAX_EXCESS_PEER_CONNECTIONS);
-  private final Channel serverChannel;
+  private final InetSocketAddress address;
+  private final ServerBootstrap bootstrap;
+  private volatile @Nullable Channel serverChannel;
 
-  /** Binds {@code address}. Connections wait in the backlog until {@link #startAccepting}. */
+  /**
+   * The port stays closed until {@link #startAccepting}. Port 0 is bound now, for {@link #getPort}.
+   */
   public Listener(InetSocketAddress address, EventLoopGroup eventLoops, Settings settings) {
+    this.address = address;
     this.settings = settings;
     this.eventLoops = eventLoops;
     limiter = new ConnectionLimiter("reader", settings.maxConnections());
-    ChannelFuture binding =
+    bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(Transports.getServerChannelClass())
@@ -82,9 +88,12 @@ public final class Listener implements AutoCloseable {
                   protected void initChannel(SocketChannel channel) {
                     initializeConnection(channel);
                   }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
+                });
+    serverChannel = address.getPort() == 0 ? bindChannel() : null;
+  }
+
+  private Channel bindChannel() {
+    ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new RoostException(
           ErrorCode.INTERNAL,
@@ -92,7 +101,7 @@ public final class Listener implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
           binding.cause());
     }
-    serverChannel = binding.channel();
+    return binding.channel();
   }
 
   /**
@@ -126,11 +135,14 @@ public final class Listener implements AutoCloseable {
               sessionFactories.get(),
               new AtomicInteger()));
     }
-    serverChannel.config().setAutoRead(true);
+    Channel channel = requireNonNullElseGet(serverChannel, this::bindChannel);
+    serverChannel = channel;
+    channel.config().setAutoRead(true);
   }
 
   public int getPort() {
-    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+    Channel channel = serverChannel;
+    return (channel == null ? address : (InetSocketAddress) channel.localAddress()).getPort();
   }
 
   public int getConnectionCount() {
@@ -153,7 +165,10 @@ public final class Listener implements AutoCloseable {
   /** Stops accepting. Open connections close with their event loops. */
   @Override
   public void close() {
-    serverChannel.close().awaitUninterruptibly();
+    Channel channel = serverChannel;
+    if (channel != null) {
+      channel.close().awaitUninterruptibly();
+    }
   }
 
   private void initializeConnection(SocketChannel channel) {
