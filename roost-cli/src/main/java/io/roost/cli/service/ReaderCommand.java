@@ -6,7 +6,6 @@ import io.roost.cli.options.Sizes;
 import io.roost.cli.options.StoreOptions;
 import io.roost.cli.options.TokenSources;
 import io.roost.cli.warmup.ReaderWarmUp;
-import io.roost.cli.warmup.RequestClasses;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
@@ -127,8 +126,6 @@ final class ReaderCommand implements Callable<Integer> {
     var warmUp = new CompletableFuture<Void>();
     if (warmUpSeconds == 0) {
       warmUp.complete(null);
-    } else {
-      RequestClasses.initializeAll();
     }
     var server = new ReaderServer(settings, diskSettings, location::openForPolling, warmUp);
     server.enforceMemoryLimit();

@@ -23,7 +23,6 @@ final class ReaderTraining {
   private ReaderTraining() {}
 
   static void main() throws IOException, InterruptedException, ExecutionException {
-    RequestClasses.initializeAll();
     Main.createCommandLine("reader").parseArgs("reader", "--listen=127.0.0.1:0");
     System.setProperty("aws.accessKeyId", "training");
     System.setProperty("aws.secretAccessKey", "training");
