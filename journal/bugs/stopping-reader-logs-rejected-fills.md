@@ -6,4 +6,4 @@
 
 **Fix.** That executor discards tasks once it has stopped. The connections close a moment later, so nobody waits for those replies.
 
-**Test.** None of its own. The logs of 30 restarts of nine readers no longer have the exception.
+**Test.** `PeerFillsTest.connectionsMayStillSubmitRepliesAfterTheClose`. The logs of 24 restarts of nine readers no longer have the exception.

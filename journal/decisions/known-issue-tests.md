@@ -27,11 +27,6 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | A disk cache reads a whole version | `DiskChangeTest` |
 | Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
-| [A dead reader stays in the member list](../bugs/dead-reader-awaits-disk-backlog.md) | `PlannerTest`, for the planner's wait only |
-| [An unreachable planner keeps its lease](../bugs/unreachable-planner-keeps-lease.md) | `MemberStateMachineTest` |
-| [A damaged key leaves the fleet without a planner](../bugs/minio-bit-rot-blocks-planner.md) | `MemberStateMachineTest`, except for `members/store-id` |
-| [503s for the lease throttle data reads](../bugs/unreadable-lease-stops-data-reads.md) | `StoreReadQueueTest` |
-| [An intact disk cache is reported as corrupt](../bugs/index-replay-reports-corruption.md) | `DiskFaultTest` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
 | [An overstated event time overrules later events](../bugs/wrong-event-time.md) | `EventTimeTest` |
@@ -56,7 +51,6 @@ The other expected failures in `tools/known-issues` show the [assumptions](../..
 | --- | --- | --- |
 | The loss of a zone or a start at the peak rate; `dense`; other clients' slow checks; a slow export; `@latest`; a writer's `/healthz` | They depend on the machine's speed | `roost bench` and its scenarios, except the last |
 | Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
-| A stopping reader logs an exception | It was found last, and only in the logs of `peak` | |
 | Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
 | `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
 | A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |

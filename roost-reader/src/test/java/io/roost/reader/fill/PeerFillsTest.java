@@ -1,6 +1,7 @@
 package io.roost.reader.fill;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.channel.EventLoopGroup;
 import io.roost.bitmap.IdSet;
@@ -25,28 +26,29 @@ import io.roost.storage.store.InMemoryObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 final class PeerFillsTest {
+  private final InMemoryObjectStore store = new InMemoryObjectStore();
+  private final ConnectionOptions options = new ConnectionOptions("", null);
+  private final StorePageSource pages =
+      new StorePageSource((_, _, _, _, _, _) -> new CompletableFuture<>());
+  private final EventLoopGroup eventLoop = Transports.createEventLoopGroup("test-io", 1);
+  private final ConnectionPool pool = new ConnectionPool(eventLoop, options);
+
+  @AfterEach
+  void stopConnections() {
+    pool.close();
+    eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
   @Test
   void aReaderWithoutAnsweredPollsRefusesThePeersThatWaitForItsRead() {
-    var store = new InMemoryObjectStore();
-    var options = new ConnectionOptions("", null);
-    var self = new Member("reader", new HostPort("127.0.0.1", 1));
-    var assignment = new LocalAssignment(Assignment.createDefault(List.of(self), 1 << 20), self);
-    var pages = new StorePageSource((_, _, _, _, _, _) -> new CompletableFuture<>());
     var version =
         new SegmentVersion("a", 1, 0, 0, SegmentObject.encode(IdSet.of(1)).getDescriptor());
-    EventLoopGroup eventLoop = Transports.createEventLoopGroup("test-io", 1);
-    try (var pool = new ConnectionPool(eventLoop, options);
-        var resolver = new VersionResolver(store, store, _ -> {});
-        var fills =
-            new PeerFills(
-                new PeerFills.Store(
-                    pages, (_, _) -> new CompletableFuture<>(), 0, store, () -> false),
-                () -> assignment,
-                pool,
-                options)) {
+    try (var resolver = new VersionResolver(store, store, _ -> {});
+        PeerFills fills = createFills()) {
       fills.start(new SegmentCache(CacheSettings.of(4 << 20, 1 << 20), pages), resolver, _ -> {});
       CompletableFuture<Void> preparation =
           fills.prepareBytes(new DirectoryRequest(version, true, Priority.CHECK), true);
@@ -56,8 +58,23 @@ final class PeerFillsTest {
 
       assertThat(RoostException.from(preparation.exceptionNow()).getCode())
           .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
-    } finally {
-      eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
+  }
+
+  @Test
+  void connectionsMayStillSubmitRepliesAfterTheClose() {
+    PeerFills fills = createFills();
+    fills.close();
+    assertThatNoException().isThrownBy(() -> fills.worker.execute(() -> {}));
+  }
+
+  private PeerFills createFills() {
+    var self = new Member("reader", new HostPort("127.0.0.1", 1));
+    var assignment = new LocalAssignment(Assignment.createDefault(List.of(self), 1 << 20), self);
+    return new PeerFills(
+        new PeerFills.Store(pages, (_, _) -> new CompletableFuture<>(), 0, store, () -> false),
+        () -> assignment,
+        pool,
+        options);
   }
 }
