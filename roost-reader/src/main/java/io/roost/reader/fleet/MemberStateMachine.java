@@ -49,6 +49,9 @@ final class MemberStateMachine extends StateMachine {
   /** A draining reader stops waiting for a planner that has been silent for this long. */
   private static final int PLANNER_TIMEOUT_TICKS = 3 * MESSAGE_TIMEOUT_TICKS / 2;
 
+  /** A load takes several rounds of the planner's event loop, and would then time out. */
+  private static final int SLOW_REPLY_TICKS = MESSAGE_TIMEOUT_TICKS / 2;
+
   /** How long clients get to notice that a reader has left. */
   private static final int NOTICE_TICKS = MESSAGE_TIMEOUT_TICKS / 2;
 
@@ -79,7 +82,7 @@ final class MemberStateMachine extends StateMachine {
   private boolean hasPlan;
 
   private @Nullable CompletableFuture<LoadReport> unsentLoad;
-  private boolean hasReportFailed;
+  private boolean isPlannerBehind;
   private long stateTick;
   private int planCountInState;
   private long lastPlanTick;
@@ -181,10 +184,10 @@ final class MemberStateMachine extends StateMachine {
 
   /**
    * Plans arrive only as replies, and matter most in an overload. So a report omits the load, which
-   * is nearly all of its size, after a failed report and while the cache thread is behind.
+   * is nearly all of its size, after a late or failed reply and while the cache thread is behind.
    */
   private CompletableFuture<LoadReport> sampleLoad() {
-    if (hasReportFailed) {
+    if (isPlannerBehind) {
       return CompletableFuture.completedFuture(LoadReport.OMITTED);
     }
     if (unsentLoad == null) {
@@ -269,12 +272,13 @@ final class MemberStateMachine extends StateMachine {
       var _ = started.stopped.thenRun(() -> stopPlanning());
       started.runTicks();
     }
+    long sendTick = tickCount;
     return (isHolder
             ? CompletableFuture.supplyAsync(() -> answerReport(report), scheduler)
             : environment.transport().sendReport(holder, report, getAssignment()))
         .whenCompleteAsync(
             (_, failure) -> {
-              hasReportFailed = failure != null;
+              isPlannerBehind = failure != null || tickCount - sendTick >= SLOW_REPLY_TICKS;
               if (failure != null) {
                 handleRefusal(holder, RoostException.from(failure).getCode());
               }

@@ -103,6 +103,7 @@ final class MemberStateMachineTest {
   private LocalAssignment localAssignment;
   private LoadReport load = LoadReport.EMPTY;
   private CompletableFuture<Void> cacheThreadBacklog = completedFuture(null);
+  private long replyDelayMillis;
   private double readLimit = Double.POSITIVE_INFINITY;
   private float meanReadLimit = Float.POSITIVE_INFINITY;
   private LoadProgress progress = new LoadProgress(0, 0, 0);
@@ -332,6 +333,17 @@ final class MemberStateMachineTest {
     runTicks(2000);
 
     assertThat(driver.isHot("opted-out")).isTrue();
+  }
+
+  @Test
+  void omitsTheLoadWhileRepliesTakeHalfOfTheTimeout() {
+    replyDelayMillis = 1100;
+    runTicks(3000);
+    assertThat(lastReport.load()).isSameAs(LoadReport.OMITTED);
+
+    replyDelayMillis = 800;
+    runTicks(3000);
+    assertThat(lastReport.load()).isSameAs(load);
   }
 
   @Test
@@ -572,11 +584,14 @@ final class MemberStateMachineTest {
     public CompletableFuture<PlanMessage> sendReport(
         Registration peer, ReportMessage report, Assignment known) {
       lastReport = report;
-      return reportError == null
-          ? completedFuture(
-              new PlanMessage(
-                  assignment, 1, 1, List.of(), List.of(), coldIncarnations, meanReadLimit))
-          : CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
+      if (reportError != null) {
+        return CompletableFuture.failedFuture(new RoostException(reportError, "injected"));
+      }
+      var plan =
+          new PlanMessage(assignment, 1, 1, List.of(), List.of(), coldIncarnations, meanReadLimit);
+      return CompletableFuture.supplyAsync(
+          () -> plan,
+          task -> new VirtualScheduler().schedule(MILLISECONDS.toNanos(replyDelayMillis), task));
     }
 
     @Override
