@@ -49,3 +49,10 @@ All had idle priority beside benchmarks.
 
 **Not covered.** No query load of those runs met an addition, so that rule has only unit tests. `Publishers` alone, on real processes, was refused and then won with its start.
 The fault test no longer sends the request of a 0.6.0 Python client, which gets a default start for any load id.
+
+## Review
+
+An independent model tester compared the rules with `StartSelector`, the Python client and the workloads, by reading them. Each of the six checks is at least as strict as at 932d20be, for the loads that
+0.7.0 still accepts. It found no way for `StartRefusalChecker` or `PublishChecker.checkStartRefusal` to report a false violation: an empty addition counts for both the product and the checker,
+no fault deletes a start record, and concurrent calls, cancellations and tombstones are exempt. One case is rarer than before. A removal with a load id and a default start that races with a segment's
+*first* addition is valid, but no directed sequence of the fault test sends it.
