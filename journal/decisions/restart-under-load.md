@@ -39,7 +39,6 @@ In the first 4 s of service, a third of the samples of the event loops and of th
 | The warm-up runs beside the join, and the first query ends it | Without any warm-up, and with the next change, 1.1 million checks failed instead of 1.9. Five seconds of sample requests saved at most two of real ones. | c89c2568 |
 | C2 runs at a nice value of 10 more | 1.76 million fell to about 1.1, and 1.41 to 1.15, in two pairs. With 5 it was 1.11. | c89c2568 |
 | Pages are converted by short loops, after one bulk copy of each array container | 7-8 ns an id in C1 instead of 18-21, and 3 instead of 4-5 in C2. Traps had sent the one large method back to C1 three times in a restart. The fleet's failures did not move beyond the noise. | 841b9f5c |
-| A retry that took over 150 ms earns no further retries | 1.02 and 1.04 million against 1.54 and 1.55, alternating in one run. **Most of that is probably the schedule**: campaigns started during both slower restarts, which were as slow with the change. I kept it for its rule, that the outage's backlog gets only spare time. | 1c5369e4 |
 | The port opens when the catalog is loaded | No refusals beside the load, which took 3.5 cores here and 0.6 a reader at `peak`. No gain in failed checks was visible. **It opens the port 2 s later, and so flatters every figure that counts from the port.** | 1c5369e4 |
 | The training run restarts a fleet on disk caches | The 120 classes and lambdas of the disk cache were loaded from the jars. No gain in failed checks was visible. | 2eba86ab |
 
@@ -54,6 +53,7 @@ A lower priority was [rejected earlier](collapse-after-a-fault.md#cause-1-the-sc
 | Refuse all queries until the warm-up beside the join has ended (c86d901e) | 1.1 million failed, but until 2 s later. The warm-up got 3-13 of its 48 rounds, beside refusals that took 5 cores. |
 | Refuse the misses of single checks while the reader is cold; also those of batches; all queries (7b955426) | 1.13, 1.78 and 1.36 million, against 0.86 and 1.06 in the same run. Without any check the memory was full after 4.3 s, but the code of hits was then still cold. A batch that queues is answered after 10 s, and a refused one fails after 5. |
 | Initialize the classes of checks early, so that the JVM compiles their trained methods (2eba86ab, removed in 88338f8b) | I had guessed that JDK 25 does this by default. It needs `-XX:+AOTCompileEagerly`, which tripled C1's work before the port, to 18-20 s in all, and left 20-26 s after it, against 17-27. |
+| A retry that took over 150 ms earns no further retries, so that the outage's backlog displaces no new checks (1c5369e4, then removed) | 1.02 and 1.04 million against 1.54 and 1.55 looked like a gain, but campaigns had started during both slower restarts. With the order exchanged it was 1.42 and 1.29 against 1.08 and 0.83: 4% in all. |
 | `-XX:-AOTReplayTraining` | 1.64 million |
 | Less inlining in C1 or in C2, higher thresholds for C1, no uncommon traps | 0.97-1.22 million: within the noise |
 | `TieredStopAtLevel=1`, as a bound | 1.03 million. So the compilers' competition is no longer the largest cost. |
@@ -69,6 +69,6 @@ JDK 25's cache holds profiles but no machine code. With that, the disk's 3.2 s w
 **The first start.** Nothing tells the readers what will be checked, so about 37,000 store reads of distinct ranges must follow the first checks. At the store's 5,500 a second that takes 6.7 s, and a check waits for at most 5.
 The readers reach 2,000-4,000 a second, because their cache threads get a third of a core, while the compilers of the writers and of the driver take 3-6 cores. So 0.1% needs a load that rises over about 10 s, or `roost warm`.
 
-**Tests.** `HandoverTest.restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds`, two of `AddressReuseTest` for the port, `ReaderWarmUpTest`, `CompilerPriorityTest`, `HedgedCallTest.aRetryEarnsMoreRetriesOnlyIfItHasNotQueued`, and [the recovery check](recovery-check.md).
+**Tests.** `HandoverTest.restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds`, two of `AddressReuseTest` for the port, `ReaderWarmUpTest`, `CompilerPriorityTest`, and [the recovery check](recovery-check.md).
 
 ## Results

@@ -41,13 +41,6 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
 
   private static final int MAX_ATTEMPTS_PER_ROUND = 16;
 
-  /**
-   * About two store reads. A retry that took longer shows that readers have no spare CPU time, so
-   * it earns no further retries, which would displace new checks. See
-   * journal/decisions/restart-under-load.md.
-   */
-  static final long MAX_UNQUEUED_CHECK_NANOS = 150_000_000;
-
   /** A reader's last attempt, which does without the peers that have failed. */
   public interface Fallback<T> {
     CompletableFuture<T> start(List<Endpoint> failedEndpoints);
@@ -475,7 +468,6 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     private final @Nullable Endpoint endpoint;
 
     private final int answerCount;
-    private final long startNanos = context.getNowNanos();
 
     private Endpoint.@Nullable Cancellable call;
     private boolean isFinished;
@@ -525,14 +517,9 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       endpoint.getFailureDetector().recordAnswer();
       completeCall(result);
       budget.recordReplies(1);
-      if (wasRetried && !hasQueued()) {
+      if (wasRetried) {
         budget.recordAnsweredRetry();
       }
-    }
-
-    private boolean hasQueued() {
-      return requestContext.requestClass() == RequestClass.CHECK
-          && context.getNowNanos() - startNanos > MAX_UNQUEUED_CHECK_NANOS;
     }
 
     @Override

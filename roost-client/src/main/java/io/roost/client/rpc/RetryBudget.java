@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Limits the hedges and retries of one class of requests to a share of its replies, so that they
  * cannot sustain an overload. Time alone earns nothing. Thread-safe.
  *
- * <p>Hedges and retries have separate tokens, so refused misses leave cached checks their hedges. A
- * promptly answered retry earns more than it took. So retries die out while over a third of them
- * are refused, and multiply with each round trip once they are answered.
+ * <p>Hedges and retries have separate tokens, so refused misses leave cached checks their hedges.
+ * An answered retry earns more than it took. So retries die out while over a third of them are
+ * refused, and multiply with each round trip once they are answered.
  *
  * <p>A retry without a token waits, and sends nothing. One waiting call at a time is sent as a
  * probe. Invariant: while a call waits, the next probe is scheduled.

@@ -294,21 +294,6 @@ class HedgedCallTest {
     assertThat((double) replica.callCount / calls.size()).isLessThan(1.2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRetryEarnsMoreRetriesOnlyIfItHasNotQueued(boolean hasQueued) {
-    var call = startCall(null);
-    replica.sendError(ErrorCode.OVERLOADED);
-    runRound(() -> {
-      while (budget.tryAcquireRetry()) {}
-      nowNanos += HedgedCall.MAX_UNQUEUED_CHECK_NANOS + (hasQueued ? 1 : 0);
-      replica.sendReply();
-    });
-
-    assertThat(call).isCompleted();
-    assertThat(budget.tryAcquireRetry()).isEqualTo(!hasQueued);
-  }
-
   @Test
   void hedgesAfterRefusalsHaveUsedEveryRetryToken() {
     while (budget.tryAcquireRetry()) {}
