@@ -9,27 +9,19 @@ Independent model testers found nearly all of these, some in the first form of a
 
 | | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
 | --- | ---: | ---: | ---: | ---: |
-| Known in 0.6.0, each with a script | 86 | 19 | 1 | 5 |
-| Found while fixing | 34 | 3 | 1 | 3 |
-| Limits that the manual or this journal admitted | 4 | 4 | 0 | 8 |
+| Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
+| Found while fixing | 38 | 3 | 0 | 2 |
+| Limits that the manual or this journal admitted | 5 | 4 | 0 | 8 |
 
-On 2537a315, 102 of the 111 scripts of the first row passed. Five show the bugs that were not attempted, and `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
+On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
 Two follow replay steps that have been corrected (`replay-omits-segment-expiry` and `replay-skips-addition-repeated-after-rollback`), and one calls a removed internal method (`heap-budgets-exceed-heap`); adapted copies of these three passed.
 `replica-forwards-to-original` stopped at [another bug](bugs/minio-reads-missing-keys-from-replica.md), and passed four times with that query repeated. The controls ran with each fix, and not again on that commit.
 Of 97 scripts of earlier bugs, 94 passed: `resp-foreign-store` is still open, one lacks the start version that a removal with a load id now needs, and one needs a release that was not built.
 
-Some remainders have no expected-failure test, among them the heap under mixed load, a slow store, MinIO's reads from a replica and SeaweedFS's listings. There is no seeded stress test of real processes yet.
-The fault test's Python driver and the storage simulation bypass the new need for a start version, to keep their workloads. [The cost of the fixes](decisions/cost-of-the-0.7.0-fixes.md) has their timings.
+Some remainders have no expected-failure test, among them the heap under mixed load and SeaweedFS's listings. There is no seeded stress test of real processes yet.
+Six fault checks were weaker for a time, and [are restored](decisions/restored-fault-checks.md). [The cost of the fixes](decisions/cost-of-the-0.7.0-fixes.md) has their timings.
 
 ### Known in 0.6.0, each with a script
-
-Not attempted:
-
-- [A disk backlog keeps a dead reader in the member list (open)](bugs/dead-reader-awaits-disk-backlog.md)
-- [A restarted reader reports an intact disk cache as corrupt (open)](bugs/index-replay-reports-corruption.md)
-- [On MinIO, one damaged key under `members/` leaves the fleet without a planner (open)](bugs/minio-bit-rot-blocks-planner.md)
-- [A planner that no reader can reach keeps its lease (open)](bugs/unreachable-planner-keeps-lease.md)
-- [503s for the lease alone throttle a reader's data reads (open)](bugs/unreadable-lease-stops-data-reads.md)
 
 Attempted and failed:
 
@@ -74,6 +66,7 @@ Fixed:
 - [The repeat of a dated replacement failed after the update retention](bugs/dated-export-repeat-needs-expired-updates.md)
 - [The repeat of a published dated freeze was refused](bugs/dated-freeze-repeat-fails-row-count.md)
 - [A dated replacement emptied a segment without allow_empty](bugs/dated-replacement-empties-segment.md)
+- [A disk backlog keeps a dead reader in the member list](bugs/dead-reader-awaits-disk-backlog.md)
 - [pandas' Parquet file without rows was refused](bugs/empty-pandas-parquet-refused.md)
 - [An empty `--token` turned authentication off](bugs/empty-token-option-disables-authentication.md)
 - [Erasing one recipient ended a running send](bugs/erasure-ends-running-send.md)
@@ -87,6 +80,7 @@ Fixed:
 - [With httpx 0.27.0 the Python client sent another load id](bugs/httpx-0-27-0-changes-load-id.md)
 - [The history of an id omitted events that shared a request](bugs/id-history-omits-batched-events.md)
 - [An incremental backup lacked new start records](bugs/incremental-backup-omits-start-records.md)
+- [A restarted reader reports an intact disk cache as corrupt](bugs/index-replay-reports-corruption.md)
 - [Java's `listMemberships` failed while any segment was new](bugs/java-memberships-new-segment.md)
 - [One event with a wrong time stopped the Kafka recipe at every restart](bugs/kafka-poison-event.md)
 - [A backlog of late events stalled every load of a writer](bugs/late-event-backlog-stalls-writer.md)
@@ -94,6 +88,7 @@ Fixed:
 - [`@latest` checks starved the queries for a missing version](bugs/latest-starves-missing-version.md)
 - [The id index was never erased in a locale with other digits](bugs/locale-digits-keep-id-index.md)
 - [Listings omitted a damaged segment, with status 200](bugs/memberships-omit-damaged-segment.md)
+- [On MinIO, one damaged key under `members/` leaves the fleet without a planner](bugs/minio-bit-rot-blocks-planner.md)
 - [MinIO ended a paged listing early, and a load dropped parts](bugs/minio-paged-listing-drops-input-parts.md)
 - [A note attributed a load to another caller's token](bugs/note-forges-token-name.md)
 - [One wrong clock let a removal pass an addition below a repair](bugs/one-clock-after-repair.md)
@@ -138,6 +133,8 @@ Fixed:
 - [A comment in a token file was a token with every right](bugs/token-file-comment-is-token.md)
 - [Combined load ids expired before their keys existed](bugs/uncollected-load-ids-expire.md)
 - [The ids of an update that never committed were never erased](bugs/unpublished-update-ids-persist.md)
+- [A planner that no reader can reach keeps its lease](bugs/unreachable-planner-keeps-lease.md)
+- [503s for the lease alone throttle a reader's data reads](bugs/unreadable-lease-stops-data-reads.md)
 - [After a repair that lost nothing, redelivered events undid removals](bugs/untimed-version-drops-events.md)
 - [Streams of additions to many segments exhausted a writer's memory](bugs/update-streams-exhaust-writer.md)
 - [`verify` and `repair` ignored the keys of combined loads](bugs/verify-passes-damaged-combined-load-key.md)
@@ -150,13 +147,8 @@ Fixed:
 
 Not attempted:
 
-- [Production reads the keys that a writer creates on its MinIO replica (open)](bugs/minio-reads-missing-keys-from-replica.md)
 - [A reader with a full catalog and many connections can still exhaust its heap (open)](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
-- [A store that takes seconds for each response fails a writer's loads (open)](bugs/slow-store-fails-connection-checks.md)
-
-Attempted and failed:
-
-- [A named token can settle a load of the command line (open)](bugs/add-right-settles-command-load.md)
+- [An unreadable `guard/origin` stops the commands that change a store (open)](bugs/unreadable-origin-stops-commands.md)
 
 Fixed as reported, with a remainder open:
 
@@ -166,6 +158,7 @@ Fixed as reported, with a remainder open:
 
 Fixed:
 
+- [A token with only `add` settled a load of the command line](bugs/add-right-settles-command-load.md)
 - [Backups kept a declared loss after its repair](bugs/backup-keeps-declared-loss.md)
 - [A location accepted a snapshot of its store's disks](bugs/backup-location-accepts-disk-clone.md)
 - [On a slow link, a backup timed out on large updates](bugs/backup-times-out-on-update-ids.md)
@@ -179,6 +172,8 @@ Fixed:
 - [A restarted Kafka consumer skipped the events that the topic had deleted](bugs/kafka-restart-skips-expired-events.md)
 - [One late event on a throttled segment stalled those of every other segment](bugs/late-search-stalls-other-segments.md)
 - [A restored store that lost its version floor reused numbers](bugs/lost-version-floor-reuses-numbers.md)
+- [MinIO denied a write beside a delete](bugs/minio-denies-write-beside-delete.md)
+- [Production read the keys that a writer created on its MinIO replica](bugs/minio-reads-missing-keys-from-replica.md)
 - [A reader reset a client that read its pages as fast as its link allowed](bugs/page-replies-reset-connection.md)
 - [One part of unknown format stopped all of `publish-all`](bugs/publish-all-stops-on-one-part.md)
 - [An `AsyncClient` failed on its second event loop, and leaked if it was not closed](bugs/python-async-second-event-loop.md)
@@ -192,6 +187,7 @@ Fixed:
 - [Redis pipelines of uncached checks exhausted a reader's heap](bugs/resp-pipelines-exhaust-heap.md)
 - [A token that was getting its name escaped its own cancellations](bugs/restricted-token-escapes-cancellation.md)
 - [On SeaweedFS, a credential for one prefix could load no input](bugs/seaweedfs-prefix-credential-refused.md)
+- [A store that took seconds for each response failed a writer's loads](bugs/slow-store-fails-connection-checks.md)
 - [`filter_by_segment` could pin the version before its job's own freeze](bugs/spark-filter-pins-previous-version.md)
 - [The Spark recipe failed for a directory with a time in its name](bugs/spark-recipe-fails-on-colon.md)
 - [A slow `write_segment` replaced versions that were published during its job](bugs/spark-slow-run-undoes-newer-run.md)
@@ -227,6 +223,7 @@ Fixed:
 - [A client's bare token could send peer messages](bugs/bare-read-token-is-peer.md)
 - [The replay preceded the servers that it needs](bugs/replay-precedes-its-servers.md)
 - [A removed token's upload committed, and its export continued](bugs/revoked-token-continues.md)
+- [A stopping reader logged `RejectedExecutionException`](bugs/stopping-reader-logs-rejected-fills.md)
 
 ## Decisions
 
@@ -257,6 +254,7 @@ Fixed:
 - [Any mix of additions and removals in one version](decisions/combined-removals.md)
 - [What the fixes of 0.7.0 cost](decisions/cost-of-the-0.7.0-fixes.md)
 - [Count kernels](decisions/count-kernels.md)
+- [Recovery and the tail at `dense`](decisions/dense-recovery.md)
 - [Credentials, read-only containers and proxies](decisions/deployment.md)
 - [Self-contained blocks on disk](decisions/disk-blocks.md)
 - [The disk tier](decisions/disk-tier.md)
@@ -266,6 +264,7 @@ Fixed:
 - [Checking the promises on real processes](decisions/fault-harness.md)
 - [Testing resends, cancellations and backups on real processes](decisions/fault-test-of-retries.md)
 - [Fetch scheduling under lost responses and throttling](decisions/fetch-scheduling.md)
+- [Forming the fleet after a restart of all](decisions/fleet-formation.md)
 - [From 8 readers to 200](decisions/fleet-scale.md)
 - [A simulation of the real control plane, and its first four fixes](decisions/fleet-simulation.md)
 - [The restart of 200 readers, the fewest readers and their bill](decisions/fleet-sizing.md)
@@ -294,6 +293,7 @@ Fixed:
 - [Deadlines in native frames, and what the check frames keep](decisions/native-request-context.md)
 - [The benchmark of the peak target](decisions/peak-benchmark.md)
 - [`peak` on 48 machines: where the time goes](decisions/peak-on-48-machines.md)
+- [Recovery at `peak`: a lost zone and a restart of all](decisions/peak-recovery.md)
 - [Filling from peers](decisions/peer-fills.md)
 - [Placement of large segments](decisions/placement.md)
 - [What reports and rates cost the planner](decisions/planner-cost.md)
@@ -306,14 +306,18 @@ Fixed:
 - [A reader's heap under the peak workload](decisions/reader-heap-at-peak.md)
 - [A reader's memory cap and overload](decisions/reader-memory.md)
 - [Health checks in a store outage](decisions/readiness-in-outage.md)
+- [A restart under load in CI](decisions/recovery-check.md)
 - [The benchmarks of 0.6.0 beside 0.5.0 and the first version](decisions/release-benchmarks.md)
 - [Comparing repeats without a permanent checksum](decisions/repeats-without-checksums.md)
+- [Campaigns that start in a burst on replaced audiences](decisions/replaced-audiences.md)
 - [Replacing a hot segment](decisions/replacing-a-hot-segment.md)
 - [Testing the replay as written](decisions/replay-steps.md)
 - [Ending requests at their deadlines](decisions/request-deadlines.md)
 - [RESP errors and partial replies that look like answers](decisions/resp-errors-and-partial-replies.md)
 - [GETBIT per server core](decisions/resp-throughput.md)
 - [Restarts and handovers](decisions/restart-and-handover.md)
+- [A restart and a first start at the full rate](decisions/restart-under-load.md)
+- [Six fault checks, restored](decisions/restored-fault-checks.md)
 - [Restored catalogs and buckets](decisions/restored-stores.md)
 - [One retry budget, earned only by replies](decisions/retry-budget.md)
 - [What final refusals broke, and what a review of the load protocol found](decisions/review-of-the-load-protocol.md)

@@ -27,6 +27,7 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | A disk cache reads a whole version | `DiskChangeTest` |
 | Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
+| [An unreadable origin key stops commands](../bugs/unreadable-origin-stops-commands.md) | `StorePinTest` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
 | [An overstated event time overrules later events](../bugs/wrong-event-time.md) | `EventTimeTest` |

@@ -1,5 +1,6 @@
 package io.roost.storage;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.bitmap.IdSet;
@@ -29,6 +30,21 @@ class StorePinTest extends StorageFixture {
     assertThat(pin.checkConnection(connection)).isTrue();
 
     assertThat(probeCount).hasValue(1);
+  }
+
+  @Test
+  void expectedFailureAnUnreadableOriginKeyStopsNoCommand() {
+    publisher.publishSegment("a", IdSet.of(1));
+    ObjectStore connection =
+        interceptAll(
+            Operation.GET,
+            RestoreGuard.ORIGIN_KEY,
+            _ -> {
+              throw new StoreException(StoreException.Kind.THROTTLED, "injected 503");
+            });
+
+    assertThatThrownBy(() -> new StorePin().checkOrigin(connection))
+        .hasMessageContaining("injected 503");
   }
 
   @Test
