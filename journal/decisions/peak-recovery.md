@@ -103,7 +103,7 @@ None was run alone at this scale, so a gain below also includes the other change
 | Change | Why | What the next run showed |
 | --- | --- | --- |
 | A report omits its load after a failure or while the cache thread is behind. Short messages have their own budget, and the budget of long ones follows the heap (4670b9bf). | A plan arrives only as the reply to a report. The planner admitted about nine reports, and probes waited for the same budget. | In run 4 no report was refused for the budget, and the list without the zone reached all survivors within a second. That run also has the removal of dead members without a warm wait (7c8d7780). |
-| A segment is hot from its slice of the saved rates, instead of from the end of the pass (94eae482). | In run 4 the pass ended 35 s after the port at the median. A reader without hot segments switches to each version at once, and clients force it on all. Half of the single misses were of one class, pages of a replaced large segment that no disk had, and they ended on all readers when the last passes did. | **No gain.** Single checks still missed the disks 40,000-60,000 times a second. The defect is real, but was not the only cause. |
+| A segment is hot from its slice of the saved rates, instead of from the end of the pass (94eae482). | In run 4 the pass ended 35 s after the port at the median. A reader without hot segments switches to each version at once, and clients force it on all. Half of the single misses were of one class, pages of a replaced large segment that no disk had, and they ended on all readers when 90% of the passes had. | **No gain.** Single checks still missed the disks 40,000-60,000 times a second. The defect is real, but was not the only cause. |
 | No save while the fleet restarts (ab851736) | Run 4's planner encoded all rates for every arrival, in 0.3 cores beside 0.5-0.8 of the collector, and nine reports in ten were missing for 25 s. | A member list followed the catalog after 0.7 s instead of 2.6 s, at the median. |
 | No catalog lookup for a rate that a full metadata budget refuses (ab851736) | Passes took 45% of the survivors' cache threads while the zone returned, and the lookups 28%. | Not measured |
 | A report omits its load after a late reply (424838c4). | After a reply of 1-2 s, the next full report timed out. | It did not keep the lease in place: see below. |
