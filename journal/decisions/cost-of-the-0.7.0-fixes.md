@@ -30,3 +30,8 @@ With this duration the ports reopen just as the burst begins, so the figures do 
 Each median of the first four rows lies within the range of 0.6.0. The run with 6.9 ms waited about four times as long for its host's CPUs as the next, and had 4% misses for 10 s; whether the two are related is unknown.
 
 Not timed this way: unpipelined RESP, which has two more system calls for each write, cold iteration, and a backup of 40,000 segments. An unchanged backup of 4,000 took 15-17 s instead of 3 s on busy cores.
+
+## After the confirmations of known pointers were removed
+
+e8f9df0d alternated three times with 0.6.0 on the development machine, which ran nothing else. Removals were acknowledged in 1.34, 1.34 and 1.36 s at p99, against 1.34, 1.38 and 1.35.
+Additions took 1.21-1.23 s against 1.21-1.24. So that cost is gone.

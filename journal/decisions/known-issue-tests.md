@@ -27,6 +27,7 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | A disk cache reads a whole version | `DiskChangeTest` |
 | Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
+| [An overloaded planner loses its lease](../bugs/overloaded-planner-loses-lease.md) | `PlannerTest` |
 | [An unreadable origin key stops commands](../bugs/unreadable-origin-stops-commands.md) | `StorePinTest` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
@@ -52,6 +53,7 @@ The other expected failures in `tools/known-issues` show the [assumptions](../..
 | --- | --- | --- |
 | The loss of a zone or a start at the peak rate; `dense`; other clients' slow checks; a slow export; `@latest`; a writer's `/healthz` | They depend on the machine's speed | `roost bench` and its scenarios, except the last |
 | Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
+| [Writers refuse the publish peak](../bugs/writers-refuse-publish-peak.md) | It has shown only on 48 machines | `roost bench --scale peak` |
 | Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
 | `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
 | A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |

@@ -67,7 +67,7 @@ A lower priority was [rejected earlier](collapse-after-a-fault.md#cause-1-the-sc
 JDK 25's cache holds profiles but no machine code. With that, the disk's 3.2 s would be the limit. Otherwise the remedy is more cores for each reader than the 2.3 here.
 
 **The first start.** Nothing tells the readers what will be checked, so about 37,000 store reads of distinct ranges must follow the first checks. At the store's 5,500 a second that takes 6.7 s, and a check waits for at most 5.
-The readers reach 2,000-4,000 a second, because their cache threads get a third of a core, while the compilers of the writers and of the driver take 3-6 cores. So 0.1% needs a load that rises over about 10 s, or `roost warm`.
+The readers reach 2,000-4,000 a second, because their cache threads get a third of a core, while the compilers of the writers and of the driver take 3-6 cores. So 0.1% probably needs a load that rises over about 10 s, which I did not run.
 
 **Tests.** `HandoverTest.restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds`, two of `AddressReuseTest` for the port, `ReaderWarmUpTest`, `CompilerPriorityTest`, and [the recovery check](recovery-check.md).
 

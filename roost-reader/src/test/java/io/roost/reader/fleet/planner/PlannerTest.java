@@ -6,6 +6,7 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
@@ -25,6 +26,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
   private final PlannerFixture fleet = new PlannerFixture(3, 1 << 30);
+
+  @Test
+  void expectedFailureAPlannerKeepsItsMajorityWhileReportsAreLate() {
+    var overloaded = new PlannerFixture(9, 1 << 30);
+    overloaded.runSeconds(1);
+    List<Member> members = List.copyOf(overloaded.reportingMembers);
+    overloaded.reportingMembers.retainAll(List.of(members.getFirst()));
+    for (int second = 0; second < 3; second++) {
+      overloaded.runSeconds(1);
+      members.forEach(member -> overloaded.planner.recordProbeReply(member, false));
+    }
+
+    assertThat(overloaded.getServingMembers()).hasSameSizeAs(members);
+    assertThatThrownBy(() -> assertThat(overloaded.planner.hasMajority()).isTrue())
+        .isInstanceOf(AssertionError.class);
+  }
 
   @Test
   void runningSavedMembersServeUntilAJoiningPlannerIsWarm() {
