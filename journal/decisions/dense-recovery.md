@@ -124,3 +124,8 @@ many checks after the worst was over. And beyond 65,536 waiting calls a refused 
 
 **Tests.** `FleetUpdatesTest`, `FleetLatencyTest`, `CallContextTest`, `HedgedCallTest`, `ResponsivenessTest`, `DiskMissTest`, `WriteBudgetTest`, `ScanServiceTest`,
 `DataPlaneTest` and `CheckEngineTest` each have a case for one of the product's changes. The driver's two fixes have none.
+
+## The bound on waiting calls, alone
+
+Two alternating pairs of e8f9df0d on the idle development machine, with `--warm-up 40 --duration 1` and seeds 7351 and 7352. With the bound, 1.76 and 1.74 million checks failed, and without it 1.72 and 1.62.
+p99 of seconds 20-30 was 10 and 34 ms against 8 and 6. So the bound does not explain the cold start's failures, **and has no measured gain.** It stays for a lasting overload, which these runs did not have, and should go unless one shows that it helps.
