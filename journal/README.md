@@ -10,7 +10,7 @@ Independent model testers found nearly all of these, some in the first form of a
 | | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
 | --- | ---: | ---: | ---: | ---: |
 | Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
-| Found while fixing | 38 | 3 | 0 | 4 |
+| Found while fixing | 38 | 3 | 0 | 5 |
 | Limits that the manual or this journal admitted | 5 | 4 | 0 | 8 |
 
 On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
@@ -149,6 +149,7 @@ Not attempted:
 
 - [A reader with a full catalog and many connections can still exhaust its heap (open)](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
 - [An overloaded planner lets its lease expire (open)](bugs/overloaded-planner-loses-lease.md)
+- [A paused zone has a higher p99 than in 0.6.0 (open)](bugs/paused-zone-is-slower.md)
 - [Writers refuse the publish peak of `peak` (open)](bugs/writers-refuse-publish-peak.md)
 - [An unreadable `guard/origin` stops the commands that change a store (open)](bugs/unreadable-origin-stops-commands.md)
 

@@ -72,3 +72,25 @@ The readers reach 2,000-4,000 a second, because their cache threads get a third 
 **Tests.** `HandoverTest.restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds`, two of `AddressReuseTest` for the port, `ReaderWarmUpTest`, `CompilerPriorityTest`, and [the recovery check](recovery-check.md).
 
 ## Results
+
+An idle 32-core VM, alternating, with the [documented command](../../docs/benchmarks.md#peak-target) and the unused seeds 8461-8463. Each side had its own client and driver.
+No answer of 438 million was wrong or stale. The VM waited 113, 138 and 22 s for its host in 0.6.0's runs, and 17, 26 and 71 s in the others.
+
+| | 0.6.0 | 9d30b6a5 |
+| --- | --- | --- |
+| Steady, campaign starts, publish peak and burst: p99 of the worst 10 s, ms (target 10) | 4.9, 4.4, 3.6 | 4.1, 5.2, 4.2 |
+| The limit: the loaded echo's p99, ms | 4.0, 4.0, 3.7 | 3.7, 3.9, 3.8 |
+| Reader CPU in seconds 90-220, µs a check | 35.9, 36.5, 33.8 | 34.2, 35.6, 35.7 |
+| A zone is paused: p99 of the worst 10 s, ms. No check failed. | 13, 8.0, 12 | **102, 11, 21** |
+| First start: checks failed in 30 s (target 0.1%) | 2.8%, 2.8%, 3.1% | **2.3%, 3.1%, 2.9%** |
+| All restart: failed checks, millions | 1.90, 1.97, 1.80 | 1.09, 1.14, 1.14 |
+| Seconds from SIGTERM to the last port | 10, 10, 9 | 7, 6, 7 |
+| Seconds of failed checks after that port (target 5) | 11, 13, 12 | **6, 10, 10** |
+| Seconds from that port until p99 is under 10 ms, but for single later seconds (target 15) | 17, 18, 17 | 13, **20**, 14 |
+
+**Both targets are missed.** A restart fails 40% fewer checks, and its last failure comes 12-16 s after SIGTERM instead of 20-22.
+The first start has not changed.
+
+**[A paused zone is slower](../bugs/paused-zone-is-slower.md) in all three pairs.**
+
+One more pair on the development machine compared af2b2c16 with e8f9df0d (`--seed 9311 --duration 190 --scenario restart@225`). The restart failed 1.99 and 1.08 million checks, until 9 and 7 s after the last port.
