@@ -1,6 +1,6 @@
 # Recovery at `peak`: a lost zone and a restart of all
 
-[Run 3 on 48 machines](peak-on-48-machines.md#run-3-b40177d3) missed two targets, which issue 52 repeats:
+[Run 3 on 48 machines](peak-on-48-machines.md#run-3-b40177d3) missed two targets:
 
 1. A zone is killed and returns: no check fails, and p99 is within 1.5 times the echo's after 30 s.
 2. All readers restart: no check fails later than 20 s after the last port has opened.
