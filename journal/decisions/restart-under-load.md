@@ -70,6 +70,8 @@ JDK 25's cache holds profiles but no machine code. With that, the disk's 3.2 s w
 The readers reach 2,000-4,000 a second, because their cache threads get a third of a core, while the compilers of the writers and of the driver take 3-6 cores. So 0.1% probably needs a load that rises over about 10 s, which I did not run.
 
 **Tests.** `HandoverTest.restartedFleetLoadsItsSharesDuringTheWarmUpWhichAQueryEnds`, two of `AddressReuseTest` for the port, `ReaderWarmUpTest`, `CompilerPriorityTest`, and [the recovery check](recovery-check.md).
+The first, `CompilerPriorityTest` and the log filter's test failed with their change disabled. **`AddressReuseTest` still passed without the wait for the catalog,** probably because the first poll precedes the bind anyway, so nothing guards that wait.
+The faster conversion and the training run have no test of their own.
 
 ## Results
 
