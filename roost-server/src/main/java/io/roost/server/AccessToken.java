@@ -47,8 +47,13 @@ public final class AccessToken {
     this.readTokens = readTokens;
   }
 
+  /** Returns the same instance until the token file is reloaded. */
+  public List<String> listTokens() {
+    return tokens.getAll();
+  }
+
   private boolean isRequired() {
-    return !tokens.getAll().isEmpty();
+    return !listTokens().isEmpty();
   }
 
   /** Returns the access of a caller that presented a token, which may be wrong. */
@@ -73,7 +78,8 @@ public final class AccessToken {
         : HexFormat.of().toHexDigits(Tokens.computeDigest(presented).getShort(0));
   }
 
-  private static @Nullable String parseBearer(HttpRequest request) {
+  /** Returns the bearer credential of {@code request}, if any. */
+  public static @Nullable String parseBearer(HttpRequest request) {
     String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     boolean isBearer = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
     return isBearer ? header.substring(BEARER.length()).strip() : null;

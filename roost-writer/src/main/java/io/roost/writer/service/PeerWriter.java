@@ -30,7 +30,6 @@ final class PeerWriter implements AutoCloseable {
 
   private static final List<String> FORWARDED_HEADERS =
       List.of(
-          "Authorization",
           "Content-Type",
           "Content-Range",
           HttpResponses.STORE_ID_HEADER,
@@ -96,6 +95,8 @@ final class PeerWriter implements AutoCloseable {
           .uri(endpoint.createUri(request.head().uri()))
           .method(request.head().method().name(), HttpRequest.BodyPublishers.ofByteArray(body))
           .header(WRITER_ID_HEADER, endpoint.writerId() + " " + storeProof);
+      ForwardedTokens.createCredential(request.head(), endpoint)
+          .ifPresent(credential -> builder.header("Authorization", credential));
       for (String name : FORWARDED_HEADERS) {
         request.head().headers().getAll(name).forEach(value -> builder.header(name, value));
       }

@@ -210,7 +210,7 @@ final class UpdateRouter implements AutoCloseable {
         return;
       }
       setLeader(null);
-      // A token that arrived over TLS never leaves without it.
+      // A request that arrived over TLS never leaves without it.
       if (!named.writerId().equals(writerId) && named.usesTls() == self.usesTls()) {
         var peer = new PeerWriter(named, StoreProofs.createNonce());
         boolean isReady = peer.checkReadiness();

@@ -53,6 +53,7 @@ final class WriterApi {
       Pattern.compile("(?<= )(" + String.join("|", PARAMETERS_BY_OPTION.keySet()) + ")");
 
   private final AccessToken token;
+  private final ForwardedTokens forwardedTokens;
   private final StoreIdentity storeIdentity;
   private final IdentityCheckingStore store;
   private final SegmentEndpoints endpoints;
@@ -71,6 +72,7 @@ final class WriterApi {
       Maintenance maintenance,
       WriterMetrics metrics) {
     this.token = token;
+    this.forwardedTokens = new ForwardedTokens(token, router.writerId);
     this.storeIdentity = storeIdentity;
     this.store = store;
     this.endpoints = endpoints;
@@ -95,6 +97,7 @@ final class WriterApi {
       Principal principal = ANONYMOUS;
       String selectedId = null;
       if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
+        forwardedTokens.restoreToken(request, caller.getLocalAddress());
         principal = token.authenticate(request);
         if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
           throw StoreIdentity.createPendingError();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -88,6 +89,39 @@ class PeerWriterTest {
         .hasValueSatisfying(response -> assertThat(response.status().code()).isEqualTo(200));
   }
 
+  /** Anyone who can write to the store can put the leader's id beside another address. */
+  @Test
+  void theReceiverOfAForwardedRequestGetsNoUsableToken() throws Exception {
+    var credential = new CompletableFuture<String>();
+    HttpServer receiver =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          credential.complete(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.sendResponseHeaders(401, -1);
+          exchange.close();
+        });
+    receiver.start();
+    String uri = "/v1/segments/a?mode=add&start_version=1";
+    WriterEndpoint leader = peer.endpoint;
+    peer.close();
+    peer =
+        new PeerWriter(
+            new WriterEndpoint(
+                leader.writerId(), "127.0.0.1:" + receiver.getAddress().getPort(), ""),
+            peer.storeProof);
+    try {
+      assertThat(forwardRequest(HttpMethod.PUT, uri, "7\n")).isEmpty();
+    } finally {
+      receiver.stop(0);
+    }
+
+    assertThat(credential.join()).doesNotContain("secret");
+    assertThat(sendRequest("PUT " + uri, credential.join(), "7\n")).startsWith("HTTP/1.1 401");
+    assertThat(publisher.readVersion("a")).isEqualTo(1);
+  }
+
   /** The token has the rights of {@link #ADDER} at the forwarder, and all rights at the leader. */
   private Optional<FullHttpResponse> forwardRequest(HttpMethod method, String uri, String body)
       throws PeerWriter.UnknownOutcomeException {
@@ -106,10 +140,14 @@ class PeerWriterTest {
   }
 
   private String sendRequest(String target, String body) throws IOException {
+    return sendRequest(target, "Bearer secret", body);
+  }
+
+  private String sendRequest(String target, String credential, String body) throws IOException {
     try (var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.getAddress().port())) {
       String request =
-          "%s HTTP/1.1\r\nAuthorization: Bearer secret\r\nContent-Length: %d\r\n\r\n%s"
-              .formatted(target, body.length(), body);
+          "%s HTTP/1.1\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n%s"
+              .formatted(target, credential, body.length(), body);
       socket.getOutputStream().write(request.getBytes(ISO_8859_1));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
