@@ -26,7 +26,7 @@ final class AsyncIo implements AutoCloseable {
   static final int MAX_TRANSFER_COUNT = 32;
 
   /** About the store's latency, so a slow disk at most doubles the time of a miss. */
-  private static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
+  static final Duration STALL_TIMEOUT = Duration.ofMillis(50);
 
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean IS_X86 = ARCHITECTURE.equals("amd64");

@@ -101,10 +101,15 @@ final class ReadPool<T extends ReadPool.Read> {
     }
   }
 
-  /** Cancels the calling worker's reads, which the device has not completed in time. */
+  /** Cancels the calling worker's reads if they are {@link AsyncIo#STALL_TIMEOUT} old. */
   void reportStall() {
     synchronized (this) {
-      batches.forEach(batch -> batch.isStuck |= batch.thread.equals(Thread.currentThread()));
+      long now = nanoClock.getAsLong();
+      for (Batch batch : batches) {
+        batch.isStuck |=
+            batch.thread.equals(Thread.currentThread())
+                && now - batch.startNanos >= AsyncIo.STALL_TIMEOUT.toNanos();
+      }
     }
     applyTimeouts();
   }
