@@ -59,6 +59,12 @@ public final class HistoryLinks {
         pointer, startVersion, pointer.getVersion(), metadata::readRecordOrLost, kind);
   }
 
+  /** As above, for a version up to {@code lastVersion} that is of one of {@code kinds}. */
+  public Optional<VersionRecord> findLatest(
+      Pointer pointer, long startVersion, long lastVersion, VersionKind... kinds) {
+    return findInRange(pointer, startVersion, lastVersion, metadata::readRecordOrLost, kinds);
+  }
+
   /**
    * Returns the latest addition, or 0 if there is none or if a load with {@code allow_removals}
    * follows it and is not undone. A damaged record counts as an addition.

@@ -57,6 +57,9 @@ public final class Load {
 
   private @Nullable TimedReplacement replacement;
 
+  /** The version whose result stands for that of {@code replacement}. */
+  private @Nullable VersionRecord equalFreeze;
+
   /** The policy whose guards this load has passed. */
   private @Nullable SegmentPolicy passedPolicy;
 
@@ -175,7 +178,8 @@ public final class Load {
    */
   public IdSet applyReplacement(TimedReplacement timed) {
     replacement = timed;
-    return timed.computeIds(events, getPointer(), readBase());
+    equalFreeze = timed.findEqualFreeze(links, getPointer(), events.getState(getPointer())).orElse(null);
+    return equalFreeze == null ? timed.computeIds(events, getPointer(), readBase()) : readBase();
   }
 
   VersionRecord publishReplacement(TimedReplacement timed) {
@@ -195,6 +199,9 @@ public final class Load {
     }
     EventTimeState state = events.getState(getPointer()).withReplacement(timed.stamp);
     Map<String, String> notes = new HashMap<>(timed.details);
+    if (equalFreeze != null) {
+      notes.replaceAll(equalFreeze.notes()::getOrDefault);
+    }
     notes.putAll(timed.derivation);
     notes.put(
         EventTimeState.NOTE,

@@ -6,8 +6,10 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
+import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
+import io.roost.storage.metadata.VersionKind;
 import io.roost.storage.metadata.VersionRecord;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -16,6 +18,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +93,37 @@ public final class TimedReplacement {
         var _ = history.readDatedIds(pointer);
       }
     }
+  }
+
+  /**
+   * Returns a version of this freeze's query and time that is still in effect, under any load id. A
+   * second result must not be applied, because a tie in time would unite it with the first.
+   *
+   * @param state that of {@code pointer}
+   */
+  Optional<VersionRecord> findEqualFreeze(
+      HistoryLinks links, Pointer pointer, EventTimeState state) {
+    if (derivation.containsKey(INPUT_NOTE) || state.replacementStamp() != stamp) {
+      return Optional.empty();
+    }
+    // A replacement that precedes the undated ids is recorded as an update.
+    VersionKind[] kinds =
+        state.precedesUndatedIds(stamp)
+            ? new VersionKind[] {VersionKind.OVERWRITE, VersionKind.ADDITION}
+            : new VersionKind[] {VersionKind.OVERWRITE};
+    return Stream.iterate(
+            links.findLatest(pointer, state.baseVersion(), pointer.getVersion(), kinds),
+            Optional::isPresent,
+            later ->
+                links.findLatest(
+                    pointer, state.baseVersion(), later.orElseThrow().version() - 1, kinds))
+        .map(Optional::orElseThrow)
+        .takeWhile(record -> EventTimeState.parseNote(record).orElse(state).replacementStamp() >= stamp)
+        .filter(record ->
+            record.notes().entrySet().containsAll(derivation.entrySet())
+                && record.notes().keySet().containsAll(details.keySet())
+                && !links.isUndone(pointer, record.version()))
+        .findFirst();
   }
 
   /** Returns the successor of {@code base}, which is the version of {@code pointer}. */

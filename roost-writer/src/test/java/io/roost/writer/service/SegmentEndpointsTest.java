@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -420,6 +421,34 @@ class SegmentEndpointsTest {
 
     sendRequest("DELETE e?start_version=2", "");
     assertThat(sendRequest(freeze, query).path("cardinality").asInt()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "99"})
+  void aDatedFreezeKeepsItsFirstResultUnderAnotherLoadId(String undatedIds) {
+    sendRequest("PUT e?allow_empty=true", undatedIds);
+    sendRequest("PATCH e/policy?revision=0&event_time=true", "");
+    String freeze = "POST e/freeze?allow_removals=true&as_of=2020-01-01T00:00:00Z";
+    String query = "{\"q\": \"a\"}";
+    JsonNode original = sendRequest(freeze + "&load_id=first", query);
+    publisher.publishSegment("a", IdSet.of(10, 11, 12));
+    publisher.publishSegment("b", IdSet.of(20));
+    // An event, a late export, and another query of the same time each apply by their own rules.
+    sendRequest("PUT e?mode=add&as_of=2020-01-02T00:00:00Z", "7");
+    sendRequest("PUT e?allow_removals=true&as_of=2019-01-01T00:00:00Z", "8");
+    sendRequest(freeze, "{\"q\": \"b\"}");
+
+    for (String parameter : List.of("&load_id=second", "&base=6", "&dry_run=true", "")) {
+      JsonNode repeat = sendRequest(freeze + parameter, query);
+      assertThat(repeat.path("cardinality").asInt())
+          .as(repeat.toString())
+          .isEqualTo(original.path("cardinality").asInt() + 2);
+      if (!parameter.contains("dry_run")) {
+        assertThat(repeat.path("versions")).isEqualTo(original.path("versions"));
+      }
+    }
+    JsonNode later = sendRequest(freeze.replace(":00Z", ":01Z"), query);
+    assertThat(later.path("versions").path("a").asInt()).isEqualTo(2);
   }
 
   @Test
