@@ -8,7 +8,6 @@ package io.roost.storage.metadata;
  */
 public record Ticket(long version, int timeoutMillis) {
   public static final int MAX_TIMEOUT_MILLIS = 15_000;
-  public static final int MAX_EXTENSION_MILLIS = 50_000;
   public static final Ticket NONE = new Ticket(0, 0);
 
   public static String getKey(String segment) {
@@ -32,6 +31,6 @@ public record Ticket(long version, int timeoutMillis) {
         Format.TICKET,
         key,
         bytes,
-        decoder -> new Ticket(decoder.readVarint(), decoder.readVarint(MAX_EXTENSION_MILLIS)));
+        decoder -> new Ticket(decoder.readVarint(), decoder.readVarint(Integer.MAX_VALUE)));
   }
 }

@@ -178,7 +178,8 @@ public final class Load {
    */
   public IdSet applyReplacement(TimedReplacement timed) {
     replacement = timed;
-    equalFreeze = timed.findEqualFreeze(links, getPointer(), events.getState(getPointer())).orElse(null);
+    equalFreeze =
+        timed.findEqualFreeze(links, getPointer(), events.getState(getPointer())).orElse(null);
     return equalFreeze == null ? timed.computeIds(events, getPointer(), readBase()) : readBase();
   }
 

@@ -13,6 +13,8 @@ import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A ticket's timeout is a guess from earlier loads. A process whose last two leases both
  * outlasted it without a commit therefore writes an extension, which a waiter reads before it
- * proceeds.
+ * proceeds. The holder renews it, so that a waiter can tell a long attempt from a dead process.
  */
 final class TicketLock {
   private static final Logger LOGGER = LoggerFactory.getLogger(TicketLock.class);
@@ -45,6 +47,11 @@ final class TicketLock {
   /** A waiter's timeout grows with its queue position up to this factor, so one expires first. */
   private static final int MAX_TIMEOUT_FACTOR = 4;
 
+  /** A waiter ignores an extension that has not changed for this long. */
+  private static final int RENEWAL_TIMEOUT_MILLIS = 50_000;
+
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
   /**
    * A version that this process published under the lock.
    *
@@ -58,6 +65,9 @@ final class TicketLock {
   private final String segment;
   private final String key;
 
+  /** Runs a task after {@link #RENEWAL_INTERVAL}. */
+  private final Executor renewalTimer;
+
   private volatile @Nullable Long lastWaitNanos;
   private volatile @Nullable Commit lastCommit;
 
@@ -68,6 +78,17 @@ final class TicketLock {
   private volatile long repeatedLossMillis;
 
   TicketLock(ObjectStore store, StorageEnvironment environment, String segment) {
+    this(
+        store,
+        environment,
+        segment,
+        CompletableFuture.delayedExecutor(
+            RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, environment.executor()));
+  }
+
+  TicketLock(
+      ObjectStore store, StorageEnvironment environment, String segment, Executor renewalTimer) {
+    this.renewalTimer = renewalTimer;
     this.store = store;
     this.environment = environment;
     this.metadata = new MetadataReader(store);
@@ -124,7 +145,14 @@ final class TicketLock {
     private Ticket ticket = Ticket.NONE;
     private long startMillis;
     private boolean hasResult;
-    private boolean isExtended;
+
+    /** Also read by the renewals. */
+    private volatile boolean isExtended;
+
+    /** The last extension that this lease has read while waiting, and when it first read that. */
+    private Ticket seenExtension = Ticket.NONE;
+
+    private long seenExtensionNanos;
 
     /** The ETag of {@code ticket}, or null if there is nothing to release. */
     private @Nullable String etag;
@@ -166,6 +194,7 @@ final class TicketLock {
       lastLossMillis = lossMillis;
       try {
         if (isExtended) {
+          isExtended = false;
           store.put(Ticket.getExtensionKey(segment), Ticket.NONE.encode(), WriteCondition.NONE);
         }
         if (etag != null) {
@@ -179,20 +208,39 @@ final class TicketLock {
     private void extendTimeout() {
       long lossMillis = repeatedLossMillis;
       if (lossMillis > ticket.timeoutMillis()) {
-        var extension =
-            new Ticket(
-                pointer.getVersion() + 1,
-                Math.clamp(2 * lossMillis, 0, Ticket.MAX_EXTENSION_MILLIS));
         isExtended = true;
-        store.put(Ticket.getExtensionKey(segment), extension.encode(), WriteCondition.NONE);
+        writeExtension(pointer.getVersion() + 1, environment.time().nanoTime(), 2 * lossMillis);
       }
     }
 
-    /** Returns the extended timeout of the holder that builds on {@code pointer}, or 0. */
-    private int readExtensionMillis() {
+    /** Renews itself until the lease ends, or until it covers {@code maxMillis}. */
+    private void writeExtension(long version, long startNanos, long maxMillis) {
+      if (!isExtended) {
+        return;
+      }
+      long timeoutMillis = Math.min(getMillisSince(startNanos) + RENEWAL_TIMEOUT_MILLIS, maxMillis);
+      if (timeoutMillis < maxMillis) {
+        renewalTimer.execute(() -> writeExtension(version, startNanos, maxMillis));
+      }
+      var extension = new Ticket(version, Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
+      try {
+        store.put(Ticket.getExtensionKey(segment), extension.encode(), WriteCondition.NONE);
+      } catch (StoreException failure) {
+        LOGGER.debug("Did not extend a ticket of {}: {}", segment, failure.getMessage());
+      }
+    }
+
+    /** Returns whether the holder that builds on {@code pointer} may take {@code idleMillis}. */
+    private boolean hasExtension(long idleMillis) {
       String extensionKey = Ticket.getExtensionKey(segment);
       Ticket extension = decodeTicket(extensionKey, store.get(extensionKey));
-      return extension.version() == pointer.getVersion() + 1 ? extension.timeoutMillis() : 0;
+      if (!extension.equals(seenExtension)) {
+        seenExtension = extension;
+        seenExtensionNanos = environment.time().nanoTime();
+      }
+      return extension.version() == pointer.getVersion() + 1
+          && idleMillis <= extension.timeoutMillis()
+          && getMillisSince(seenExtensionNanos) <= RENEWAL_TIMEOUT_MILLIS;
     }
 
     /** Returns false if another process has taken a ticket since the one of {@code previous}. */
@@ -257,7 +305,7 @@ final class TicketLock {
         long version = pointer.getVersion();
         long factor = Math.min(ticket.version() - 1 - version, MAX_TIMEOUT_FACTOR);
         long idleMillis = getMillisSince(progressNanos);
-        if (idleMillis > factor * previous.timeoutMillis() && idleMillis > readExtensionMillis()) {
+        if (idleMillis > factor * previous.timeoutMillis() && !hasExtension(idleMillis)) {
           // Otherwise the counter would stay ahead of the pointer, and every later holder would
           // wait.
           writeTicket(version + 1, WriteCondition.NONE);

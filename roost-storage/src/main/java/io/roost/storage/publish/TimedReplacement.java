@@ -118,7 +118,8 @@ public final class TimedReplacement {
                 links.findLatest(
                     pointer, state.baseVersion(), later.orElseThrow().version() - 1, kinds))
         .map(Optional::orElseThrow)
-        .takeWhile(record -> EventTimeState.parseNote(record).orElse(state).replacementStamp() >= stamp)
+        .takeWhile(
+            record -> EventTimeState.parseNote(record).orElse(state).replacementStamp() >= stamp)
         .filter(record ->
             record.notes().entrySet().containsAll(derivation.entrySet())
                 && record.notes().keySet().containsAll(details.keySet())

@@ -9,8 +9,11 @@ import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,8 +112,42 @@ class UpdateStarvationTest extends StorageFixture {
     assertContent("a", 0, 7, 1001, 1002);
   }
 
-  /** Advances the clock by {@code duration}, in which another process adds an id if it may. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAttemptOfMinutesKeepsTheLockOnlyWhileItRenewsItsExtension(boolean isAlive) {
+    Duration attemptDuration = Duration.ofMinutes(3);
+    Queue<Runnable> renewals = new ArrayDeque<>();
+    var lock = new TicketLock(store, environment, "a", renewals::add);
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      try (var _ = lock.acquireLease()) {
+        tryAdditionFor(attemptDuration);
+      }
+    }
+    assertThat(publisher.readVersion("a")).isEqualTo(3);
+
+    try (var _ = lock.acquireLease()) {
+      var renewalMillis = new AtomicLong(time.currentTimeMillis());
+      tryAdditionFor(
+          isAlive ? attemptDuration : Duration.ofSeconds(55),
+          () -> {
+            long dueMillis = renewalMillis.get() + TicketLock.RENEWAL_INTERVAL.toMillis();
+            if (isAlive && time.currentTimeMillis() >= dueMillis) {
+              renewalMillis.set(dueMillis);
+              renewals.remove().run();
+            }
+          });
+      assertThat(publisher.readVersion("a")).isEqualTo(isAlive ? 3 : 4);
+    }
+    renewals.remove().run();
+    assertThat(renewals).isEmpty();
+  }
+
   private void tryAdditionFor(Duration duration) {
+    tryAdditionFor(duration, () -> {});
+  }
+
+  /** Advances the clock by {@code duration}, in which another process adds an id if it may. */
+  private void tryAdditionFor(Duration duration, Runnable afterSleep) {
     long endMillis = time.currentTimeMillis() + duration.toMillis();
     var boundedTime =
         new TimeSource() {
@@ -130,6 +167,7 @@ class UpdateStarvationTest extends StorageFixture {
               throw new CancellationException();
             }
             time.sleep(interval);
+            afterSleep.run();
           }
         };
     var bounded =
