@@ -11,19 +11,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the heap of concurrent loads, whose sizes become known only while they are read.
  *
- * <p>Each size class has a fixed number of permits, and a load waits when it outgrows its class.
- * Invariant: a load waits only for a larger class than the one it holds, and the largest class
- * never waits. So waiting cannot deadlock.
+ * <p>Each size class has its own share of the heap. A load that is reading holds its class's upper
+ * bound, and waits when it outgrows that. Afterwards it keeps only what it needs, because the
+ * store's round trips take far longer than most reads. Invariant: a load waits only for a larger
+ * class than the one it holds, and the largest class never waits. So waiting cannot deadlock.
  *
  * <p>The base object and upload buffers of an update have a separate budget, so that an addition
  * never waits for a large load. It is reserved last, and its holder waits for no class.
  */
 final class MemoryBudget {
-  /** The upper bounds of all classes but the largest. The smallest needs no permit. */
-  private static final long[] CLASS_LIMITS = {2L << 20, 8L << 20, 32L << 20, 192L << 20};
+  /**
+   * The upper bounds of the classes in MiB. The smallest class has no share. The largest holds a
+   * full base object, a full set under construction and the upload buffers.
+   */
+  private static final int[] CLASS_LIMITS = {2, 8, 32, 192, 1280};
 
-  /** A full base object, a full set under construction and the upload buffers. */
-  private static final long MAX_LOAD_BYTES = 1280L << 20;
+  private static final int LARGEST_CLASS_INDEX = CLASS_LIMITS.length - 1;
 
   private static final int MAX_UPLOAD_BUFFER_BYTES = 125 << 20;
 
@@ -37,7 +40,8 @@ final class MemoryBudget {
   private static final int MIN_REWRITE_BYTES =
       MAX_REWRITE_BYTES / (32 * Runtime.getRuntime().availableProcessors());
 
-  private final Semaphore[] permits = new Semaphore[CLASS_LIMITS.length + 1];
+  /** By class, in MiB. */
+  private final Semaphore[] permits = new Semaphore[CLASS_LIMITS.length];
 
   private final Semaphore rewriteBytes = new Semaphore(MAX_REWRITE_BYTES, true);
   private final Duration timeout;
@@ -48,11 +52,9 @@ final class MemoryBudget {
   MemoryBudget(long heapBytes, Duration timeout) {
     this.timeout = timeout;
     for (int index = 1; index < permits.length; index++) {
-      long permitCount =
-          index < CLASS_LIMITS.length
-              ? heapBytes / 8 / CLASS_LIMITS[index]
-              : heapBytes / 2 / MAX_LOAD_BYTES;
-      permits[index] = new Semaphore(Math.clamp(permitCount, 1, Integer.MAX_VALUE), true);
+      long shareMebibytes = (heapBytes >> 20) / (index < LARGEST_CLASS_INDEX ? 8 : 2);
+      permits[index] =
+          new Semaphore(Math.clamp(shareMebibytes, CLASS_LIMITS[index], Integer.MAX_VALUE), true);
     }
   }
 
@@ -68,6 +70,7 @@ final class MemoryBudget {
     private long bufferBytes = 1 << 20;
     private long totalRowCount;
     private int classIndex;
+    private int heldMebibytes = CLASS_LIMITS[0];
     private int reservedRewriteBytes;
 
     /**
@@ -120,26 +123,60 @@ final class MemoryBudget {
       acquirePermit();
     }
 
+    /**
+     * A dense chunk is a bitmap: in the set, in the upload's buffer and its copy, and in the base.
+     */
+    @Override
+    public void addChunk(long rowCount) {
+      addBuffers(BYTES_PER_CHUNK + Math.min(rowCount * BYTES_PER_ROW, 4L * Chunks.BITMAP_LENGTH));
+    }
+
     @Override
     public synchronized void addBuffers(long byteCount) {
       bufferBytes += byteCount;
       acquirePermit();
     }
 
-    private void acquirePermit() {
+    /** Returns what the load holds beyond its estimate. Call it when the input has been read. */
+    synchronized void releaseSurplus() {
+      if (classIndex > 0 && classIndex < LARGEST_CLASS_INDEX) {
+        int surplusMebibytes = Math.max(0, heldMebibytes - estimateMebibytes());
+        permits[classIndex].release(surplusMebibytes);
+        heldMebibytes -= surplusMebibytes;
+      }
+    }
+
+    private int estimateMebibytes() {
       long bytes =
           bufferBytes
               + Math.min(totalRowCount, Chunks.KEY_COUNT) * BYTES_PER_CHUNK
               + totalRowCount * BYTES_PER_ROW;
-      int requiredIndex = classIndex;
-      while (requiredIndex < CLASS_LIMITS.length && bytes > CLASS_LIMITS[requiredIndex]) {
+      return Math.clamp(Math.ceilDiv(bytes, 1 << 20), 0, CLASS_LIMITS[LARGEST_CLASS_INDEX]);
+    }
+
+    private void acquirePermit() {
+      int mebibytes = estimateMebibytes();
+      if (mebibytes <= heldMebibytes) {
+        return;
+      }
+      // A load that has released its surplus must not wait for its own class.
+      if (mebibytes <= CLASS_LIMITS[classIndex]
+          && permits[classIndex].tryAcquire(mebibytes - heldMebibytes)) {
+        heldMebibytes = mebibytes;
+        return;
+      }
+      int requiredIndex = classIndex + 1;
+      while (mebibytes > CLASS_LIMITS[requiredIndex]) {
         requiredIndex++;
       }
-      if (requiredIndex > classIndex) {
-        Permits.acquirePermits(permits[requiredIndex], 1, timeout, bytes + " bytes of memory");
-        releaseClass();
-        classIndex = requiredIndex;
-      }
+      Permits.acquirePermits(
+          permits[requiredIndex],
+          CLASS_LIMITS[requiredIndex],
+          timeout,
+          ((long) mebibytes << 20) + " bytes of memory");
+      releaseClass();
+      classIndex = requiredIndex;
+      heldMebibytes = CLASS_LIMITS[requiredIndex];
     }
 
     @Override
@@ -151,8 +188,9 @@ final class MemoryBudget {
 
     private void releaseClass() {
       if (classIndex > 0) {
-        permits[classIndex].release();
+        permits[classIndex].release(heldMebibytes);
         classIndex = 0;
+        heldMebibytes = CLASS_LIMITS[0];
       }
     }
   }

@@ -154,6 +154,7 @@ public final class SegmentLoader {
       }
       Content content = readContent(request.change(), observeRead(reservation));
       checkRowCount(request, content.rowCount());
+      reservation.releaseSurplus();
       load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
       return load.publishIds(content.ids(), content.derivation(), content.details());
     }
@@ -350,6 +351,12 @@ public final class SegmentLoader {
       @Override
       public void addRows(long rowCount) {
         reservation.addRows(rowCount);
+        progress.accept(rowCount);
+      }
+
+      @Override
+      public void addChunk(long rowCount) {
+        reservation.addChunk(rowCount);
         progress.accept(rowCount);
       }
 

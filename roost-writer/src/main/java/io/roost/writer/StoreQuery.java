@@ -138,7 +138,7 @@ final class StoreQuery implements IdSource {
       }
       int cardinality = evaluator.count();
       if (cardinality > 0) {
-        listener.addRows(evaluator.evaluate(words));
+        listener.addChunk(evaluator.evaluate(words));
         if (cardinality > values.length) {
           result.addWords(key, words);
         } else {

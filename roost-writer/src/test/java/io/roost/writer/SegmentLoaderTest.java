@@ -19,17 +19,27 @@ import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.publish.SetDiff;
 import io.roost.storage.store.InMemoryObjectStore;
+import io.roost.storage.store.InterceptingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
+import io.roost.writer.input.Input;
+import io.roost.writer.input.InputOptions;
+import io.roost.writer.input.InputReader;
 import io.roost.writer.input.TestInputs;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
 
 class SegmentLoaderTest {
   private final ObjectStore store = new InMemoryObjectStore();
@@ -251,6 +261,73 @@ class SegmentLoaderTest {
       second.reserveRewrite(publisher.beginLoad("a", LoadOptions.DEFAULT).getBaseData());
       assertFails(() -> second.addRows(1L << 30), ErrorCode.OVERLOADED, "bytes of memory");
     }
+  }
+
+  @Test
+  void aLoadThatHasReadItsInputHoldsOnlyItsEstimate() {
+    var budget = new MemoryBudget(3L << 30, Duration.ZERO);
+    List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+    // The class of up to 32 MiB has 384 MiB, and a load that reads needs all 32.
+    for (int count = 0; count < 36; count++) {
+      reservations.add(budget.createReservation());
+      reservations.getLast().addBuffers(9 << 20);
+      reservations.getLast().releaseSurplus();
+    }
+    assertFails(
+        () -> budget.createReservation().addBuffers(9 << 20), ErrorCode.OVERLOADED, "of memory");
+
+    // Two grow within the class. Two find it full and move to the next one, which has two slots.
+    reservations.subList(0, 4).forEach(reservation -> reservation.addBuffers(20 << 20));
+    assertFails(() -> reservations.get(4).addBuffers(20 << 20), ErrorCode.OVERLOADED, "of memory");
+
+    reservations.forEach(MemoryBudget.Reservation::close);
+    for (int count = 0; count < 12; count++) {
+      budget.createReservation().addBuffers(9 << 20);
+    }
+    assertFails(
+        () -> budget.createReservation().addBuffers(9 << 20), ErrorCode.OVERLOADED, "of memory");
+  }
+
+  @Test
+  void denseReplacementsOverlapTheirCommits() {
+    // By its rows, each would need a class that admits one load, and time out.
+    var nestedCount = new AtomicInteger();
+    var nested = new AtomicReference<Runnable>();
+    try (var stalling =
+        new Publisher(
+            new InterceptingObjectStore(store) {
+              @Override
+              protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+                if (operation == Operation.PUT
+                    && key.startsWith(ObjectKey.PREFIX)
+                    && nestedCount.get() < 4) {
+                  nested.get().run();
+                }
+                return request.get();
+              }
+            })) {
+      var nonWaiting = new SegmentLoader(stalling, _ -> {}, Duration.ZERO);
+      var ids = new RoaringBitmap();
+      ids.add(0L, 30_000_000L);
+      var content = ByteBuffer.allocate(ids.serializedSizeInBytes());
+      ids.serialize(content);
+      IdSource source =
+          listener ->
+              InputReader.readInputs(
+                  List.of(Input.ofStream("ids", new ByteArrayInputStream(content.array()))),
+                  InputOptions.parse("roaring", null),
+                  listener);
+      nested.set(() ->
+          nonWaiting.publishSegment(
+              new LoadRequest(
+                  "dense-" + nestedCount.incrementAndGet(),
+                  new SegmentChange.Replace(source),
+                  LoadOptions.DEFAULT,
+                  null)));
+      nested.get().run();
+    }
+
+    assertThat(publisher.readPointer("dense-4").getVersion()).isOne();
   }
 
   @Test

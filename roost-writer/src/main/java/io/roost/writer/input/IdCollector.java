@@ -29,7 +29,18 @@ final class IdCollector implements ChunkSink {
 
   /** Creates a view of {@code total} that also counts its own rows. */
   IdCollector(IdCollector total) {
-    listener = total::countRows;
+    listener =
+        new ReadListener() {
+          @Override
+          public void addRows(long count) {
+            total.countRows(count);
+          }
+
+          @Override
+          public void addChunk(long count) {
+            total.countChunk(count);
+          }
+        };
     zstdWindows = total.zstdWindows;
     parquetFooters = total.parquetFooters;
     parquetDecoders = total.parquetDecoders;
@@ -47,18 +58,23 @@ final class IdCollector implements ChunkSink {
 
   @Override
   public void writeWords(int key, long[] words) {
-    countRows(Chunks.countBits(words));
+    countChunk(Chunks.countBits(words));
     builder.addWords(key, words);
   }
 
   @Override
   public void writeValues(int key, char[] values, int count) {
-    countRows(count);
+    countChunk(count);
     builder.addValues(key, values, count);
   }
 
   private void countRows(long count) {
     listener.addRows(count);
+    rowCount.addAndGet(count);
+  }
+
+  private void countChunk(long count) {
+    listener.addChunk(count);
     rowCount.addAndGet(count);
   }
 
