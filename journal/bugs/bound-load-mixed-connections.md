@@ -25,14 +25,36 @@ Cost, counted and not timed:
 - A writer's ranged reads use the SDK instead of `RangeClient`, whose connections are not checked.
 - A restart resets the clients' connections and the metrics. Deleting or rewriting either key causes one too.
 
-Commands that publish, collect, repair, back up, cancel or change a policy use `StorePin` too, and fail when it refuses a connection. They check only the origin, with one GET: most of their connections are new,
-and a store that ignores conditions rewrites the probe key, which would replace the message that says so. So a command does not tell a disk snapshot apart. A corrupt origin is not pinned, because the publish replaces it.
+Commands use `StorePin` too, and fail when it refuses a connection. After their first connections they check only the origin, with one GET: most of their connections are new,
+and a store that ignores conditions rewrites the probe key, which would replace the message that says so. A corrupt origin is not pinned, because the publish replaces it.
+`restore` now creates the origin right after its mark, and refuses a store that has an origin without that mark.
 
-Still open:
+## Readers
 
-- Readers. A reader needs the check in `RangeClient`, where it would delay the first read of each connection, and a restart would empty its cache.
-- `restore`, whose store has no identity yet, `rebuild-catalog`, which uses `RangeClient`, and the commands that only read.
-- An HTTP proxy or balancer can send the requests of one connection to different stores, and without keep-alive no check can precede a request. Connections through `HTTPS_PROXY` and to the shards of a test store are not checked.
+I put a reader behind a TCP balancer that alternated between two stores, with 12 bound clients for 15 s. 490 answers were the other store's, and most segments ended up as `corrupt_data`. Now all 12,241 answers were right.
+
+`RangeClient` runs the same check, and a reader's four clients share one pin. What should follow a refusal was the hard part:
+
+| Option | Outcome |
+| --- | --- |
+| Restart in place or exit, as a writer does | Rewriting or losing `guard/origin` would empty every cache of the fleet at once. |
+| Never follow | A reader would stay unready after a move of its bucket, which 0.6.0 survives. |
+| Follow at the first refusal | A read could come from one store and its confirmation from the other. |
+| **Refuse, and follow only after 8 refusals in a row over 1 s, and then 2 s without any store** | Chosen, as `FollowingStorePin`. The 2 s outlast every proof of freshness, and the store id is refreshed before the next response counts. That is the case of [one store at a time](bound-clients-read-another-store.md). |
+
+A key can also change within the store: it is lost, damaged, or restored in place. No time or content tells that from another store, but an open connection does. If the catalog's client returns the same new version, the pin takes it without a refusal.
+
+Misses pay nothing. An object's key has a nonce and its bytes are verified, so their connections are checked only after a 404, which would become `version_expired`. After the first refusal they are checked like the others.
+
+While counting round trips I found that a poll's limit of 1.9 s would have become a livelock at about 0.5 s for each response: the interrupt closes a connection, and the next poll then needs a check too. The limit now applies to each request of a poll.
+
+Cost, counted: one GET for each new connection for polls, pointers and the fleet, and a second on the first ones. A switch to another store takes 3 s longer. `ls`, `verify` and `restore` read ranges through the SDK.
+
+## Still open
+
+- An HTTP proxy or balancer can send the requests of one connection to different stores, and without keep-alive no check can precede a request. No S3 response names its store, so nothing else can. Connections through `HTTPS_PROXY` and to the shards of a test store are not checked.
 - A store has no identity before its first publish.
+- Only a writer tells a disk snapshot apart that has kept `guard/origin`, so the manual now deletes that key too.
+- A reader that has followed to another store and back refuses the segments whose versions were higher there, as before, until it is restarted.
 
-Tests: `MixedConnectionsTest`, with a TCP proxy and two stores, and `CheckedConnectionContractTest`. The earlier expected-failure test switched stores by key inside one `ObjectStore`, which has no connections. It now stands for the HTTP balancer: `IdentityCheckingStoreTest.expectedFailureAnUploadThatReachesAnotherStoreIsNotCommitted`.
+Tests: `MixedConnectionsTest`, with a TCP proxy and two stores, `StorePinTest`, `PollingStoreContractTest` and `CheckedConnectionContractTest`. The earlier expected-failure test switched stores by key inside one `ObjectStore`, which has no connections. It now stands for the HTTP balancer: `IdentityCheckingStoreTest.expectedFailureAnUploadThatReachesAnotherStoreIsNotCommitted`.

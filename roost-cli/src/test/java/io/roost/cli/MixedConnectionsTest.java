@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roost.bitmap.IdSet;
 import io.roost.devstore.TestStore;
 import io.roost.protocol.HostPort;
+import io.roost.reader.ReaderServer;
 import io.roost.server.AccessToken;
+import io.roost.storage.FollowingStorePin;
 import io.roost.storage.StorePin;
 import io.roost.storage.gc.CollectorOptions;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.ConnectionCheck;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreLocation;
@@ -20,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -37,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a DNS change, open connections reach one store and new connections another. */
 @Timeout(120)
@@ -131,8 +137,7 @@ class MixedConnectionsTest {
     };
     var errors = new StringWriter();
 
-    int exitCode =
-        Main.createCommandLine(arguments).setErr(new PrintWriter(errors)).execute(arguments);
+    int exitCode = runCommand(errors, arguments);
 
     assertThat(stagingStore.listPage("", "", "").objects()).isEqualTo(stagingObjects);
     if (exitCode == 0) {
@@ -143,6 +148,96 @@ class MixedConnectionsTest {
       }
     } else {
       assertThat(errors.toString()).contains("another store");
+    }
+  }
+
+  @Test
+  void aReaderAnswersOnlyFromTheStoreOfItsId() throws Exception {
+    try (ReaderServer reader = TestReaders.createReader(location::openForPolling)) {
+      TestReaders.awaitReady(reader);
+      // Pointer reads have a pool of their own, which needs a new connection.
+      target = staging;
+
+      HttpResponse<String> response = sendCheck(reader);
+
+      assertThat(response.body()).containsAnyOf("store_unavailable", "\"member\":true");
+      target = production;
+      while (response.statusCode() != 200) {
+        assertThat(response.body()).contains("store_unavailable");
+        response = sendCheck(reader);
+      }
+      assertThat(response.body()).contains("\"member\":true");
+    }
+  }
+
+  @Test
+  void anObjectThatTheOtherStoreLacksIsNotReportedAsMissing() {
+    productionStore.put("data/x", new byte[1], WriteCondition.NONE);
+    MemorySegment destination = MemorySegment.ofArray(new byte[1]);
+    var pin = new FollowingStorePin(() -> 0);
+    assertThat(pin.checkConnection(productionStore::get)).isTrue();
+    ConnectionCheck check = pin.createObjectCheck();
+    target = staging;
+    try (ObjectStore store = location.openForPolling(4, Duration.ofSeconds(60), check)) {
+      assertThatThrownBy(() -> store.getRange("data/x", 0, destination))
+          .hasMessageContaining("another store");
+
+      target = production;
+      store.getRange("data/x", 0, destination);
+      assertThatThrownBy(() -> store.getRange("data/y", 0, destination))
+          .hasMessageContaining("NoSuchKey");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rebuild-catalog", "verify", "restore"})
+  void otherCommandsUseOnlyTheStoreOfTheirFirstConnection(String command, @TempDir Path directory) {
+    String endpoint = "http://127.0.0.1:" + proxy.getLocalPort();
+    String[] arguments = {command, "--store", "s3://bucket", "--endpoint", endpoint};
+    if (command.equals("restore")) {
+      runCommand(
+          new StringWriter(),
+          "backup",
+          "--store",
+          "s3://bucket",
+          "--endpoint",
+          endpoint,
+          "--to",
+          directory.toString());
+      productionStore.list("").forEach(object -> productionStore.delete(object.key()));
+      arguments =
+          new String[] {
+            command,
+            "--store",
+            "s3://bucket",
+            "--endpoint",
+            endpoint,
+            "--from",
+            directory.toString()
+          };
+    }
+    List<ObjectSummary> stagingObjects = stagingStore.list("");
+    switchesAfterConnection = true;
+    var errors = new StringWriter();
+
+    int exitCode = runCommand(errors, arguments);
+
+    assertThat(stagingStore.list("")).isEqualTo(stagingObjects);
+    if (exitCode != 0) {
+      assertThat(errors.toString()).contains("another store");
+    }
+  }
+
+  private static int runCommand(StringWriter errors, String... arguments) {
+    return Main.createCommandLine(arguments).setErr(new PrintWriter(errors)).execute(arguments);
+  }
+
+  private static HttpResponse<String> sendCheck(ReaderServer reader) throws Exception {
+    var uri = URI.create("http://" + reader.getAddress() + "/v1/contains?id=1&q=a@latest");
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(
+          HttpRequest.newBuilder(uri).header("Authorization", "Bearer secret").build(),
+          HttpResponse.BodyHandlers.ofString());
     }
   }
 

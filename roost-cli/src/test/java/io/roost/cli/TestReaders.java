@@ -29,7 +29,11 @@ final class TestReaders {
     waitUntil(reader::isReady);
   }
 
-  static ReaderServer createReader(ObjectStore store) throws InterruptedException {
+  static ReaderServer createReader(ObjectStore store) {
+    return createReader((_, _, _) -> store);
+  }
+
+  static ReaderServer createReader(ReaderServer.StoreOpener stores) {
     var settings =
         new ReaderSettings(
             new HostPort("127.0.0.1", 0),
@@ -40,7 +44,7 @@ final class TestReaders {
             1,
             new ConnectionOptions(TOKEN, null),
             null);
-    return new ReaderServer(settings, (_, _) -> store);
+    return new ReaderServer(settings, stores);
   }
 
   static RoostClient connectClient(ReaderServer reader) {

@@ -50,10 +50,12 @@ import io.roost.reader.service.RetentionMonitor;
 import io.roost.reader.service.ScanRunner;
 import io.roost.reader.service.TopService;
 import io.roost.reader.service.WarmService;
+import io.roost.storage.FollowingStorePin;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StoreConfirmer;
 import io.roost.storage.StoreIdentity;
 import io.roost.storage.VirtualThreads;
+import io.roost.storage.store.ConnectionCheck;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import java.net.InetSocketAddress;
@@ -94,7 +96,7 @@ public final class ReaderServer implements AutoCloseable {
 
   /** Opens a store client with a connection pool of its own. The reader closes it. */
   public interface StoreOpener {
-    ObjectStore open(int maxConnections, Duration requestTimeout);
+    ObjectStore open(int maxConnections, Duration requestTimeout, ConnectionCheck check);
   }
 
   private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
@@ -165,16 +167,21 @@ public final class ReaderServer implements AutoCloseable {
             : settings.memory().addRuntimeBytes("--disk-cache", diskSettings.getOffHeapBytes());
     var backgroundShare = new BackgroundShare(System::nanoTime);
     eventLoops.forEach(loop -> StallSampler.startSampling(loop, backgroundShare::recordStall));
+    var pin = new FollowingStorePin(System::nanoTime);
+    ObjectStore catalogStore = openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT, pin);
+    pin.setReferenceStore(catalogStore);
     var fetcher =
         new FetchScheduler(
-            openStore(stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT), memory.fetchBytes());
+            openStore(
+                stores, FetchScheduler.MAX_CONNECTIONS, STORE_TIMEOUT, pin.createObjectCheck()),
+            memory.fetchBytes());
     closeActions.push(fetcher::close);
     ObjectStore pointerStore =
-        fetcher.reserveRequests(openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT));
+        fetcher.reserveRequests(openStore(stores, POINTER_CONNECTIONS, POINTER_TIMEOUT, pin));
     var peerConnections = new ConnectionPool(eventLoops, settings.peerOptions());
     closeActions.push(peerConnections::close);
     ObjectStore fleetStore =
-        fetcher.reserveRequests(openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT));
+        fetcher.reserveRequests(openStore(stores, FLEET_CONNECTIONS, FLEET_TIMEOUT, pin));
     var storeIdentity = new StoreIdentity(fleetStore);
     closeActions.push(storeIdentity::close);
     storeIdentity.startRefreshing();
@@ -221,10 +228,11 @@ public final class ReaderServer implements AutoCloseable {
     var deriver =
         new VersionDeriver(
             cache, new ChangeSetReader(pointerStore)::readRecord, fetcher, deriverThread);
+    Runnable switchConfirmation = () -> storeIdentity.refreshIfChanged(fleetStore);
     var resolver =
         new VersionResolver(
-            fetcher.reserveRequests(openStore(stores, CATALOG_CONNECTIONS, STORE_TIMEOUT)),
-            pointerStore,
+            pin.confirmSwitches(fetcher.reserveRequests(catalogStore), switchConfirmation),
+            pin.confirmSwitches(pointerStore, switchConfirmation),
             entry -> {
               disk.onSegmentChange(entry.segment());
               if (entry.data() == null) {
@@ -394,8 +402,9 @@ public final class ReaderServer implements AutoCloseable {
     heap.addElasticBudget(checkHeap.getLimitBytes(), 1.0 / 3, checkHeap::scaleLimits);
   }
 
-  private ObjectStore openStore(StoreOpener stores, int maxConnections, Duration timeout) {
-    ObjectStore store = stores.open(maxConnections, timeout);
+  private ObjectStore openStore(
+      StoreOpener stores, int maxConnections, Duration timeout, ConnectionCheck check) {
+    ObjectStore store = stores.open(maxConnections, timeout, check);
     closeActions.push(store::close);
     return store;
   }

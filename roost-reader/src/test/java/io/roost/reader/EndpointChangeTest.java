@@ -34,7 +34,7 @@ class EndpointChangeTest {
       new StoreIdentity(other).refreshIds();
     }
     var settings = ReaderFleet.createSettings(new ConnectionOptions("", null), null);
-    try (var reader = new ReaderServer(settings, null, (_, _) -> createEndpoint());
+    try (var reader = new ReaderServer(settings, null, (_, _, _) -> createEndpoint());
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       waitUntil(reader::isReady);
       var uri = URI.create("http://" + reader.getAddress() + "/v1/contains?id=7&q=" + query);

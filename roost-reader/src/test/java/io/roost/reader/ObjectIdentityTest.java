@@ -109,7 +109,7 @@ class ObjectIdentityTest {
             1,
             new ConnectionOptions("", null),
             null);
-    var started = new ReaderServer(settings, (_, _) -> store);
+    var started = new ReaderServer(settings, (_, _, _) -> store);
     waitUntil(started::isReady);
     return started;
   }

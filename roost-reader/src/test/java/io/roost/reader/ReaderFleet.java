@@ -146,7 +146,7 @@ final class ReaderFleet implements AutoCloseable {
         new ReaderServer(
             settings,
             diskSettings,
-            (_, _) ->
+            (_, _, _) ->
                 new InterceptingObjectStore(store) {
                   @Override
                   protected <T> T intercept(

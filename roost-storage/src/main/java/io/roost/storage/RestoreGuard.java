@@ -6,10 +6,12 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -119,6 +121,11 @@ public final class RestoreGuard {
       throw new RoostException(
           ErrorCode.CONFLICT, "another restore to " + store.getUrl() + " started first");
     }
+  }
+
+  /** Gives a store that is being restored the key by which {@link StorePin} identifies it. */
+  public void createOrigin(RandomGenerator random) {
+    var _ = readOrCreateOrigin(random);
   }
 
   /**
@@ -237,7 +244,7 @@ public final class RestoreGuard {
     return StoreIdentity.encodeNonces(List.of(HexFormat.of().toHexDigits(floor)));
   }
 
-  private static Optional<String> decodeRestoreId(StoredObject object) {
+  static Optional<String> decodeRestoreId(StoredObject object) {
     String text = new String(object.content(), UTF_8);
     return text.startsWith(RUNNING_RESTORE_PREFIX)
         ? StoreIdentity.decodeNonces(
@@ -272,12 +279,14 @@ public final class RestoreGuard {
                     WriteCondition.NONE)));
   }
 
-  /** Returns the corrupt keys, with which a restore is not detected. */
+  /** Returns the corrupt keys, with which a restore is not detected, and an unreadable origin. */
   public List<String> listCorruptKeys() {
     List<String> keys = new ArrayList<>();
     store.forEachObject(ORIGIN_KEY, retrier, object -> keys.add(object.key()));
     return keys.stream()
-        .filter(key -> readObject(key).filter(object -> decodeMarker(object).isEmpty()).isPresent())
+        .filter(key ->
+            (key.equals(ORIGIN_KEY) && isOriginUnreadable())
+                || readObject(key).filter(object -> decodeMarker(object).isEmpty()).isPresent())
         .toList();
   }
 
@@ -362,7 +371,8 @@ public final class RestoreGuard {
   /** Reads a corrupt object again, since only the response may be corrupt. */
   private Optional<StoredObject> readObject(String key) {
     for (int count = 1; ; count++) {
-      Optional<StoredObject> object = retrier.call(() -> store.get(key));
+      Optional<StoredObject> object =
+          retrier.call(() -> key.equals(ORIGIN_KEY) ? getOrRecoverOrigin() : store.get(key));
       if (object.isEmpty()
           || decodeMarker(object.get()).isPresent()
           || decodeRestoreId(object.get()).isPresent()
@@ -372,11 +382,74 @@ public final class RestoreGuard {
     }
   }
 
+  private Optional<StoredObject> getOrRecoverOrigin() {
+    try {
+      return store.get(ORIGIN_KEY);
+    } catch (StoreException failure) {
+      if (!failure.isTransient()) {
+        throw failure;
+      }
+      return Optional.of(recoverOrigin().orElseThrow(() -> failure));
+    }
+  }
+
+  /**
+   * Returns the origin key without reading it, since a store with its own checksums fails each read
+   * of a damaged object. Its listed time must be that which the records of exactly one nonce hold,
+   * which is not so after a restore.
+   */
+  private Optional<StoredObject> recoverOrigin() {
+    try {
+      List<ObjectSummary> objects = store.listFirstObjects(ORIGIN_KEY, "", StoreRetrier.NONE);
+      ObjectSummary origin =
+          objects.stream().filter(object -> object.key().equals(ORIGIN_KEY)).findAny().orElse(null);
+      if (origin == null) {
+        return Optional.empty();
+      }
+      String writeTime = formatTime(origin.lastModified());
+      List<String> nonces =
+          objects.stream()
+              .map(ObjectSummary::key)
+              .filter(key -> key.matches(RECORD_PREFIX + "[0-9a-f]{16}-.*"))
+              .filter(key ->
+                  store
+                      .get(key)
+                      .flatMap(RestoreGuard::decodeMarker)
+                      .filter(recorded -> recorded.value().equals(writeTime))
+                      .isPresent())
+              .map(key -> key.substring(RECORD_PREFIX.length(), key.lastIndexOf('-')))
+              .distinct()
+              .toList();
+      return Optional.of(
+              new StoredObject(
+                  StoreIdentity.encodeNonces(nonces), origin.etag(), origin.lastModified()))
+          .filter(_ -> nonces.size() == 1);
+    } catch (StoreException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns whether each read of the origin key fails for the retry timeout, unlike others. */
+  private boolean isOriginUnreadable() {
+    try {
+      var _ = retrier.call(() -> store.get(ORIGIN_KEY));
+      return false;
+    } catch (StoreException failure) {
+      if (failure.isTransient() && recoverOrigin().isPresent()) {
+        return true;
+      }
+      throw failure;
+    }
+  }
+
+  private static String formatTime(Instant time) {
+    return HexFormat.of().toHexDigits(time.getEpochSecond());
+  }
+
   private static Optional<Marker> decodeMarker(StoredObject object) {
     return StoreIdentity.decodeNonces(object).stream()
         .findFirst()
-        .map(value ->
-            new Marker(value, HexFormat.of().toHexDigits(object.lastModified().getEpochSecond())));
+        .map(value -> new Marker(value, formatTime(object.lastModified())));
   }
 
   private static String getRecordKey(Marker origin, String suffix) {

@@ -6,6 +6,7 @@ import io.roost.cli.options.StoreOptions;
 import io.roost.protocol.TaggedVersion;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StorePin;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import java.io.PrintWriter;
@@ -41,7 +42,7 @@ public abstract class AdminCommand implements Callable<Integer> {
   protected abstract int executeCommand(ObjectStore store);
 
   protected ObjectStore openStore() {
-    return storeOptions.openPinnedStore();
+    return storeOptions.openStore(new StorePin()::checkOrigin);
   }
 
   @Override

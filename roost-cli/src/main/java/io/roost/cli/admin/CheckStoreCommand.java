@@ -33,7 +33,7 @@ final class CheckStoreCommand implements Callable<Integer> {
     Arguments.checkRange("--writers", writerCount, 2, 512);
     Arguments.checkRange("--rounds", roundCount, 1, 100_000);
     int exitCode = 0;
-    try (ObjectStore store = storeOptions.openStore()) {
+    try (ObjectStore store = storeOptions.getLocation().open()) {
       for (StoreChecker.Result result :
           new StoreChecker(store, writerCount, roundCount).runChecks()) {
         if (result.violation() == null) {

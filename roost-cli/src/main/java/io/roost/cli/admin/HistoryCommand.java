@@ -32,10 +32,7 @@ final class HistoryCommand extends AdminCommand {
   /** In a new JVM, the SDK's CPU time for thousands of small reads exceeds the store's latency. */
   @Override
   protected ObjectStore openStore() {
-    return storeOptions
-        .getLocation()
-        .openForPolling(
-            StoreLocation.DEFAULT_MAX_CONNECTIONS, StoreLocation.DEFAULT_REQUEST_TIMEOUT);
+    return storeOptions.openPollingStore(StoreLocation.DEFAULT_MAX_CONNECTIONS);
   }
 
   @Override

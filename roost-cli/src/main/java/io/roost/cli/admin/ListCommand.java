@@ -3,6 +3,7 @@ package io.roost.cli.admin;
 import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StorePin;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.store.ObjectStore;
@@ -21,10 +22,9 @@ final class ListCommand extends AdminCommand {
   @Option(names = "--include-deleted", description = "List deleted segments too.")
   boolean includeDeleted;
 
-  /** This only reads, and must work without the origin key. */
   @Override
   protected ObjectStore openStore() {
-    return storeOptions.openStore();
+    return storeOptions.openStore(new StorePin().createReadCheck());
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.catalog.CatalogWriter;
 import io.roost.storage.metadata.SnapshotReference;
 import io.roost.storage.store.ObjectStore;
-import io.roost.storage.store.StoreLocation;
 import java.util.List;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
@@ -27,10 +26,7 @@ final class RebuildCatalogCommand extends AdminCommand {
 
   @Override
   protected ObjectStore openStore() {
-    return storeOptions
-        .getLocation()
-        .openForPolling(
-            StoreOptions.selectRebuildConnectionCount(), StoreLocation.DEFAULT_REQUEST_TIMEOUT);
+    return storeOptions.openPollingStore(StoreOptions.selectRebuildConnectionCount());
   }
 
   @Override

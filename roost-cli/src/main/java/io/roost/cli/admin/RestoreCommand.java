@@ -1,6 +1,7 @@
 package io.roost.cli.admin;
 
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StorePin;
 import io.roost.storage.backup.Restore;
 import io.roost.storage.store.ObjectStore;
 import java.util.List;
@@ -34,10 +35,9 @@ final class RestoreCommand extends AdminCommand {
       description = "Finish without the segments that are damaged in the backup.")
   boolean skipsDamaged;
 
-  /** The store has no origin key to pin until the restore ends. */
   @Override
   protected ObjectStore openStore() {
-    return storeOptions.openStore();
+    return storeOptions.openStore(new StorePin()::checkRestoreTarget);
   }
 
   @Override

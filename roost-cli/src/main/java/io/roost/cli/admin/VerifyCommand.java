@@ -3,6 +3,7 @@ package io.roost.cli.admin;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.StorePin;
 import io.roost.storage.admin.StoreInspector;
 import io.roost.storage.store.ObjectStore;
 import java.util.ArrayList;
@@ -17,10 +18,9 @@ final class VerifyCommand extends AdminCommand {
   @Parameters(paramLabel = "NAME", description = "The segments to check. Default: all.")
   List<String> segments = new ArrayList<>();
 
-  /** An unreadable origin key is one of the problems to report. */
   @Override
   protected ObjectStore openStore() {
-    return storeOptions.openStore();
+    return storeOptions.openStore(new StorePin().createReadCheck());
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.roost.protocol.RoostException;
 import io.roost.server.DescriptorLimit;
 import io.roost.storage.StorePin;
 import io.roost.storage.catalog.CatalogTable;
+import io.roost.storage.store.ConnectionCheck;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ProxyHttpService;
 import io.roost.storage.store.StoreLocation;
@@ -69,17 +70,20 @@ public final class StoreOptions {
         .withCredentials("cli", LocalCluster.SECRET_KEY);
   }
 
-  public ObjectStore openStore() {
-    return getLocation().open();
-  }
-
-  /** As {@link #openStore}, restricted to the first store that the endpoint leads to. */
-  public ObjectStore openPinnedStore() {
+  /** Opens a client whose connections must pass {@code check}, one of {@link StorePin}. */
+  public ObjectStore openStore(ConnectionCheck check) {
     return getLocation()
         .openWithConnectionCheck(
-            StoreLocation.DEFAULT_MAX_CONNECTIONS,
+            StoreLocation.DEFAULT_MAX_CONNECTIONS, StoreLocation.DEFAULT_REQUEST_TIMEOUT, check);
+  }
+
+  /** Opens a client for many small reads of the first store that the endpoint leads to. */
+  public ObjectStore openPollingStore(int maxConnections) {
+    return getLocation()
+        .openForPolling(
+            maxConnections,
             StoreLocation.DEFAULT_REQUEST_TIMEOUT,
-            new StorePin()::checkOrigin);
+            new StorePin().createReadCheck());
   }
 
   /** Returns the size of the connection pool for a process that may rebuild a large catalog. */

@@ -68,7 +68,7 @@ final class SampleFleet implements AutoCloseable {
         diskDirectory == null
             ? null
             : new DiskSettings(diskDirectory.resolve(id), DISK_BYTES, DISK_BYTES, DISK_INDEX_BYTES);
-    readers.add(new ReaderServer(createSettings(id, token), disk, (_, _) -> store));
+    readers.add(new ReaderServer(createSettings(id, token), disk, (_, _, _) -> store));
     return readers.getLast().getAddress();
   }
 

@@ -125,8 +125,8 @@ final class CatalogPoller {
       Optional<HeadGuard> witnessed =
           state.isCatalogFresh(sentAt)
               ? Optional.empty()
-              : sendRequest(sentAt, () -> CatalogWitness.readPosition(store));
-      HeadGuard guard = sendRequest(sentAt, () -> metadata.beginHeadTransaction().readGuard());
+              : sendRequest(() -> CatalogWitness.readPosition(store));
+      HeadGuard guard = sendRequest(() -> metadata.beginHeadTransaction().readGuard());
       if ((follower.expectsTail()
               && known != null
               && guard != null
@@ -225,21 +225,19 @@ final class CatalogPoller {
       String key, @Nullable AppliedRead known, @Nullable HeadGuard guard, Timestamp sentAt) {
     String etag = known == null ? null : known.findEtag(key, guard);
     ConditionalRead read =
-        sendRequest(
-            sentAt,
-            () ->
-                etag != null
-                    ? store.getIfChanged(key, etag)
-                    : store
-                        .get(key)
-                        .map(ConditionalRead.class::cast)
-                        .orElseGet(ConditionalRead.Missing::new));
+        sendRequest(() ->
+            etag != null
+                ? store.getIfChanged(key, etag)
+                : store
+                    .get(key)
+                    .map(ConditionalRead.class::cast)
+                    .orElseGet(ConditionalRead.Missing::new));
     state.confirmStoreReached(sentAt);
     return read;
   }
 
-  private <T extends @Nullable Object> T sendRequest(Timestamp sentAt, Supplier<T> request) {
-    requestsInFlight.put(Thread.currentThread(), sentAt);
+  private <T extends @Nullable Object> T sendRequest(Supplier<T> request) {
+    requestsInFlight.put(Thread.currentThread(), Timestamp.read(time));
     try {
       return retryIfThrottled(request);
     } finally {
@@ -368,7 +366,10 @@ final class CatalogPoller {
     return unknownSegments;
   }
 
-  /** Abandons polls that are too old to count. The store's timeout ends a blocked socket read. */
+  /**
+   * Abandons requests that are too old to count. An interrupt closes the connection, so limiting a
+   * whole poll would make each later one wait for the check of a new connection, and miss it too.
+   */
   private void interruptRequestsOlderThan(long ageMillis) {
     Timestamp now = Timestamp.read(time);
     requestsInFlight.forEach((thread, sentAt) -> {

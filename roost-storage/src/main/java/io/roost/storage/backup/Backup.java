@@ -71,6 +71,7 @@ public final class Backup {
   private final TransferProgress progress;
   private final MetadataReader metadata;
   private final StoreRetrier retrier;
+  private final RestoreGuard guard;
   private final Set<String> warnings = new ConcurrentSkipListSet<>();
 
   private Backup(
@@ -85,6 +86,7 @@ public final class Backup {
     this.options = options;
     this.progress = progress;
     this.retrier = environment.createRetrier();
+    this.guard = new RestoreGuard(store, retrier);
     this.metadata = new MetadataReader(this.store, retrier);
   }
 
@@ -108,7 +110,6 @@ public final class Backup {
   }
 
   private Report runBackup() {
-    var guard = new RestoreGuard(store, retrier);
     guard.checkNoUnconfirmedRestore();
     if (!metadata.mayHaveSegments()) {
       throw new RoostException(

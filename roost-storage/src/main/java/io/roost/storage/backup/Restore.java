@@ -133,6 +133,7 @@ public final class Restore {
       checkEmpty();
       guard.beginRestore(restoreId);
     }
+    guard.createOrigin(environment.random());
     var _ = store.tryPut(ID_KEY, restoreId.getBytes(UTF_8), WriteCondition.IF_ABSENT, retrier);
 
     Set<String> finished = metadata.listPointerEtags().keySet();

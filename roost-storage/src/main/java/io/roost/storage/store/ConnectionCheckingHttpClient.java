@@ -6,10 +6,10 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -90,25 +90,25 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
   /**
    * After this many checks in a row have closed their connections, the server has no keep-alive.
    */
-  private static final int MAX_CONSECUTIVE_CLOSE_COUNT = 8;
+  static final int MAX_CONSECUTIVE_CLOSE_COUNT = 8;
 
-  private final Set<Socket> checkedSockets =
-      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private final Map<Socket, Long> checkedGenerationsBySocket =
+      Collections.synchronizedMap(new WeakHashMap<>());
   private final AtomicLong consecutiveCloseCount = new AtomicLong();
-  private final BooleanSupplier check;
+  private final ConnectionCheck check;
+  private final ConnectionCheck.KeyReader keyReader;
   private final CloseableHttpClient client;
 
-  /**
-   * @param check throws to refuse the connection, and returns false to run again before its next
-   *     request
-   */
+  /** {@code keyReader} must send its requests through this client. */
   ConnectionCheckingHttpClient(
-      BooleanSupplier check,
+      ConnectionCheck check,
+      ConnectionCheck.KeyReader keyReader,
       StoreTls tls,
       DnsResolver addresses,
       int maxConnections,
       Duration timeout) {
     this.check = check;
+    this.keyReader = keyReader;
     Timeout connectTimeout = Timeout.of(S3Clients.getConnectTimeout(timeout));
     var connections =
         PoolingHttpClientConnectionManagerBuilder.create()
@@ -205,11 +205,14 @@ final class ConnectionCheckingHttpClient implements SdkHttpClient {
         throws IOException, HttpException {
       var managed = (ManagedHttpClientConnection) connection;
       Socket socket = managed.getSocket();
-      if (!checkedSockets.contains(socket) && context.getAttribute(SKIP_CHECK_ATTRIBUTE) == null) {
+      long generation = check.getGeneration();
+      if (!Objects.equals(checkedGenerationsBySocket.get(socket), generation)
+          && context.getAttribute(SKIP_CHECK_ATTRIBUTE) == null) {
         var underCheck = new ConnectionUnderCheck(managed);
         try {
-          if (ScopedValue.where(CONNECTION_UNDER_CHECK, underCheck).call(check::getAsBoolean)) {
-            checkedSockets.add(socket);
+          if (ScopedValue.where(CONNECTION_UNDER_CHECK, underCheck)
+              .call(() -> check.checkConnection(keyReader))) {
+            checkedGenerationsBySocket.put(socket, generation);
           }
         } catch (StoreException failure) {
           if (!(failure.getCause() instanceof SdkClientException cause

@@ -52,6 +52,9 @@ final class HttpConnection implements AutoCloseable {
   private OutputStream output = OutputStream.nullOutputStream();
   private boolean isEncrypted;
 
+  /** The {@linkplain ConnectionCheck#getGeneration generation} of its last successful check. */
+  @Nullable Long checkedGeneration;
+
   HttpConnection() throws IOException {
     channel = SocketChannel.open();
   }

@@ -9,8 +9,10 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +51,8 @@ final class RangeClient implements AutoCloseable {
 
   private static final int CHECKS_PER_STALL = 5;
 
+  private static final String OBJECT_HEADERS = S3Clients.NO_REPLICA_HEADER + ": false\r\n";
+
   private final URI bucketUrl;
   private final int port;
   private final @Nullable SSLSocketFactory tlsFactory;
@@ -56,14 +60,22 @@ final class RangeClient implements AutoCloseable {
   private final GetSigner signer;
   private final HttpConnectionPool pool;
   private final Duration timeout;
+  private final @Nullable ConnectionCheck check;
+  private final String keyPrefix;
+  private final AtomicInteger consecutiveCloseCount = new AtomicInteger();
 
+  /** The keys that {@code check} reads are relative to {@code keyPrefix}. */
   RangeClient(
       URI bucketUrl,
       StoreTls tls,
       AddressRotation addresses,
       GetSigner signer,
       int maxConnections,
-      Duration timeout) {
+      Duration timeout,
+      @Nullable ConnectionCheck check,
+      String keyPrefix) {
+    this.check = check;
+    this.keyPrefix = keyPrefix;
     boolean isPlaintext = bucketUrl.getScheme().equals("http");
     int defaultPort = isPlaintext ? 80 : 443;
     this.bucketUrl = bucketUrl;
@@ -99,6 +111,7 @@ final class RangeClient implements AutoCloseable {
         key,
         "Range: bytes=" + offset + "-" + (offset + length - 1) + "\r\n",
         isBodyDeferred,
+        check != null && check.defersRangeChecks(),
         (exchange, response) ->
             S3Replies.checkRange(findHeader(response, "Content-Range"), offset, length));
   }
@@ -109,8 +122,8 @@ final class RangeClient implements AutoCloseable {
    */
   StoredObject readObject(String key, @Nullable String knownEtag) {
     String condition = knownEtag == null ? "" : "If-None-Match: " + knownEtag + "\r\n";
-    String headers = S3Clients.NO_REPLICA_HEADER + ": false\r\n" + condition;
-    try (Exchange exchange = startExchange(key, headers, false, Exchange::receiveObject)) {
+    try (Exchange exchange =
+        startExchange(key, OBJECT_HEADERS + condition, false, false, Exchange::receiveObject)) {
       return Objects.requireNonNull(exchange.object);
     }
   }
@@ -121,12 +134,16 @@ final class RangeClient implements AutoCloseable {
   }
 
   private Exchange startExchange(
-      String key, String headers, boolean isBodyDeferred, ResponseHandler handler) {
+      String key,
+      String headers,
+      boolean isBodyDeferred,
+      boolean isCheckDeferred,
+      ResponseHandler handler) {
     try {
       String request = signer.createRequest(key, headers);
       var exchange = new Exchange(key, pool.acquireConnection(timeout), isBodyDeferred);
       try {
-        exchange.receiveHeaders(request, handler);
+        exchange.receiveHeaders(request, isCheckDeferred, handler);
       } catch (RuntimeException | Error failure) {
         exchange.close();
         throw failure;
@@ -171,6 +188,7 @@ final class RangeClient implements AutoCloseable {
     private boolean isKeepAlive;
     private boolean isBodyConsumed;
     private boolean isClosed;
+    private boolean isClosedByServer;
     private @Nullable StoredObject object;
 
     Exchange(String key, HttpConnection connection, boolean isBodyDeferred) {
@@ -179,24 +197,88 @@ final class RangeClient implements AutoCloseable {
       this.isBodyDeferred = isBodyDeferred;
     }
 
-    void receiveHeaders(String request, ResponseHandler handler) {
+    void receiveHeaders(String request, boolean isCheckDeferred, ResponseHandler handler) {
       Future<?> timer = startTimer();
       try {
-        HttpResponse response = sendRequest(request);
-        contentLength =
-            MessageSupport.canResponseHaveBody(response)
-                ? DefaultContentLengthStrategy.INSTANCE.determineLength(response)
-                : 0;
-        isKeepAlive = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
-        if (response.getCode() / 100 != 2) {
-          throw readError(response);
+        receiveResponse(sendRequest(request, isCheckDeferred), handler);
+      } catch (StoreException failure) {
+        if (isCheckDeferred
+            && (failure.getKind() == Kind.NOT_FOUND || failure.getKind() == Kind.INVALID_RANGE)
+            && isReusable()
+            && needsCheck()) {
+          // The connection stays out of the pool unless the check accepts it.
+          isKeepAlive = false;
+          var _ = checkConnection();
+          isKeepAlive = connection.isConnected();
         }
-        handler.handleResponse(this, response);
+        throw failure;
       } catch (IOException | HttpException failure) {
         throw createTransportError(failure);
       } finally {
         timer.cancel(false);
       }
+    }
+
+    private void receiveResponse(HttpResponse response, ResponseHandler handler)
+        throws IOException, HttpException {
+      contentLength =
+          MessageSupport.canResponseHaveBody(response)
+              ? DefaultContentLengthStrategy.INSTANCE.determineLength(response)
+              : 0;
+      isKeepAlive = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(null, response, null);
+      if (isKeepAlive && consecutiveCloseCount.get() > 0) {
+        consecutiveCloseCount.set(0);
+      }
+      if (response.getCode() / 100 != 2) {
+        throw readError(response);
+      }
+      handler.handleResponse(this, response);
+    }
+
+    private boolean isReusable() {
+      return isBodyConsumed && isKeepAlive && !isTimedOut;
+    }
+
+    /** Without keep-alive, no check can precede a request on its connection. */
+    private boolean needsCheck() {
+      return check != null
+          && !Objects.equals(connection.checkedGeneration, check.getGeneration())
+          && consecutiveCloseCount.get() < ConnectionCheckingHttpClient.MAX_CONSECUTIVE_CLOSE_COUNT;
+    }
+
+    /** Returns false if the server closed the connection after a complete response. */
+    private boolean checkConnection() {
+      long generation = Objects.requireNonNull(check).getGeneration();
+      isClosedByServer = false;
+      if (check.checkConnection(this::readCheckKey)) {
+        connection.checkedGeneration = generation;
+      }
+      recordProgress();
+      return !isClosedByServer;
+    }
+
+    /** Reads on this exchange's connection and under its timer, which starts anew. */
+    private Optional<StoredObject> readCheckKey(String relativeKey) {
+      var read = new Exchange(keyPrefix + relativeKey, connection, false);
+      recordProgress();
+      try {
+        read.receiveResponse(
+            connection.sendRequest(signer.createRequest(read.key, OBJECT_HEADERS)),
+            Exchange::receiveObject);
+      } catch (StoreException failure) {
+        if (failure.getKind() != Kind.NOT_FOUND) {
+          throw failure;
+        }
+      } catch (IOException | HttpException failure) {
+        read.isTimedOut = isTimedOut;
+        throw read.createTransportError(failure);
+      } finally {
+        if (!read.isReusable()) {
+          connection.close();
+        }
+      }
+      isClosedByServer = !read.isKeepAlive;
+      return Optional.ofNullable(read.object);
     }
 
     void receiveObject(HttpResponse response) throws IOException {
@@ -241,11 +323,16 @@ final class RangeClient implements AutoCloseable {
     public synchronized void close() {
       if (!isClosed) {
         isClosed = true;
-        pool.releaseConnection(connection, isBodyConsumed && isKeepAlive && !isTimedOut);
+        pool.releaseConnection(connection, isReusable());
       }
     }
 
-    private HttpResponse sendRequest(String request) throws IOException, HttpException {
+    private HttpResponse sendRequest(String request, boolean isCheckDeferred)
+        throws IOException, HttpException {
+      if (connection.isConnected() && !isCheckDeferred && needsCheck()) {
+        // The server may have closed it, which would look like an unreadable key to the check.
+        replaceConnectionOrThrow(new IOException("the connection's check is outdated"));
+      }
       if (connection.isConnected()) {
         try {
           return connection.sendRequest(request);
@@ -254,6 +341,11 @@ final class RangeClient implements AutoCloseable {
         }
       }
       connectToAnyAddress();
+      while (!isCheckDeferred && needsCheck() && !checkConnection()) {
+        consecutiveCloseCount.incrementAndGet();
+        replaceConnectionOrThrow(new IOException("the server closed the connection"));
+        connectToAnyAddress();
+      }
       return connection.sendRequest(request);
     }
 

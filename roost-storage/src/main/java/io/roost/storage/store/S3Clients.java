@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -63,7 +62,7 @@ final class S3Clients {
       int maxConnections,
       Duration timeout,
       boolean isForPolling,
-      @Nullable Predicate<ObjectStore> connectionCheck) {
+      @Nullable ConnectionCheck connectionCheck) {
     List<URI> endpoints = location.endpoints();
     Region region =
         location.region() == null
@@ -112,7 +111,7 @@ final class S3Clients {
       int maxConnections,
       Duration timeout,
       boolean isForPolling,
-      @Nullable Predicate<ObjectStore> connectionCheck) {
+      @Nullable ConnectionCheck connectionCheck) {
     var proxies = new ProxyRoutePlanner(System.getenv());
     var tls = new StoreTls(location, endpoint);
     var addresses = new AddressRotation(NAME_SERVICE, System::nanoTime);
@@ -128,7 +127,7 @@ final class S3Clients {
             .expectContinueEnabled(false)
             .dnsResolver(addresses)
             .tlsTrustManagersProvider(tls::getTrustManagers);
-    var store = new AtomicReference<ObjectStore>();
+    var sdkStore = new AtomicReference<ObjectStore>();
     Function<AttributeMap, SdkHttpClient> httpFactory = http::buildWithDefaults;
     boolean checksConnections =
         connectionCheck != null
@@ -139,7 +138,12 @@ final class S3Clients {
       httpFactory =
           _ ->
               new ConnectionCheckingHttpClient(
-                  () -> connectionCheck.test(store.get()), tls, addresses, maxConnections, timeout);
+                  connectionCheck,
+                  key -> sdkStore.get().get(key),
+                  tls,
+                  addresses,
+                  maxConnections,
+                  timeout);
     }
     S3Client client =
         S3Client.builder()
@@ -163,21 +167,30 @@ final class S3Clients {
                                 new ListingEchoInterceptor(), new MinioConnectionInterceptor())))
             .build();
     RangeClient rangeClient = null;
-    if (!checksConnections && !SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
+    if ((isForPolling || !checksConnections)
+        && !SPECIAL_BUCKET.matcher(location.bucket()).matches()) {
       URI bucketUrl = resolveBucketUrl(client.utilities(), location.bucket());
       if (proxies.selectProxy(bucketUrl) == null) {
         var signer = new GetSigner(bucketUrl, region, credentials, InstantSource.system());
-        rangeClient = new RangeClient(bucketUrl, tls, addresses, signer, maxConnections, timeout);
+        rangeClient =
+            new RangeClient(
+                bucketUrl,
+                tls,
+                addresses,
+                signer,
+                maxConnections,
+                timeout,
+                connectionCheck,
+                location.prefix());
       }
     }
     Duration checkTimeout =
         timeout.multipliedBy(
             checksConnections ? ConnectionCheckingHttpClient.MAX_CHECK_REQUEST_COUNT : 0);
-    var opened =
-        new S3ObjectStore(
-            client, rangeClient, credentials, location, timeout, checkTimeout, isForPolling);
-    store.set(opened);
-    return opened;
+    sdkStore.set(
+        new S3ObjectStore(client, null, credentials, location, timeout, checkTimeout, false));
+    return new S3ObjectStore(
+        client, rangeClient, credentials, location, timeout, checkTimeout, isForPolling);
   }
 
   private static URI getAmazonUrl(StoreLocation location, Region region) {

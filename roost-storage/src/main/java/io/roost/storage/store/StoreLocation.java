@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -132,24 +131,21 @@ public record StoreLocation(
   }
 
   /**
-   * As {@link #open(int, Duration)}, for a process that polls and seldom writes. Its GETs bypass
-   * the SDK, at a tenth of the CPU time, and so keep no connection open for a write that follows.
+   * As {@link #openWithConnectionCheck}, for a process that polls and seldom writes. Its GETs
+   * bypass the SDK, at a tenth of the CPU time, and so keep no connection open for a write that
+   * follows.
    */
-  public ObjectStore openForPolling(int maxConnections, Duration requestTimeout) {
-    return S3Clients.open(this, maxConnections, requestTimeout, true, null);
+  public ObjectStore openForPolling(
+      int maxConnections, Duration requestTimeout, ConnectionCheck check) {
+    return S3Clients.open(this, maxConnections, requestTimeout, true, check);
   }
 
   /**
    * As {@link #open(int, Duration)}, but a connection carries no request before {@code check} has
-   * run. The GETs that {@code check} makes on its thread use that connection, and up to two have a
-   * {@code requestTimeout} of their own. It throws to refuse the connection, and returns false to
-   * run again before the connection's next request.
-   *
-   * <p>Not checked are the shards of a test store, Outposts aliases, connections to an HTTP proxy,
-   * and those of a server without keep-alive.
+   * accepted it.
    */
   public ObjectStore openWithConnectionCheck(
-      int maxConnections, Duration requestTimeout, Predicate<ObjectStore> check) {
+      int maxConnections, Duration requestTimeout, ConnectionCheck check) {
     return S3Clients.open(this, maxConnections, requestTimeout, false, check);
   }
 

@@ -29,7 +29,7 @@ class MinioReplicaTest {
     try (ObjectStore store =
         switch (clientKind) {
           case "plain" -> location.open(4, TIMEOUT);
-          case "polling" -> location.openForPolling(4, TIMEOUT);
+          case "polling" -> location.openForPolling(4, TIMEOUT, _ -> true);
           default -> location.openWithConnectionCheck(4, TIMEOUT, _ -> true);
         }) {
       assertThat(store.get("key")).isEmpty();

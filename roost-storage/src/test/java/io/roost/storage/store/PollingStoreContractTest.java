@@ -6,6 +6,7 @@ import java.time.Duration;
 class PollingStoreContractTest extends TestStoreContractTest {
   @Override
   ObjectStore openStore(StoreLocation authorized) {
-    return authorized.openForPolling(64, Duration.ofSeconds(60));
+    return authorized.openForPolling(
+        64, Duration.ofSeconds(60), connection -> connection.get("absent").isEmpty());
   }
 }

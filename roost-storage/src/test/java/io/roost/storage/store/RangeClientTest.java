@@ -222,7 +222,9 @@ class RangeClientTest {
                 addresses,
                 new GetSigner(url, Region.US_EAST_1, credentials, InstantSource.system()),
                 1,
-                requestTimeout);
+                requestTimeout,
+                null,
+                "");
         RangeResponse response = client.openRange("key", 0, 4, false)) {
       response.readBody(MemorySegment.ofArray(body));
     }
@@ -236,7 +238,7 @@ class RangeClientTest {
     String success = "HTTP/1.1 200 OK\r\n" + head;
     startPlainServer(
         success + "data", "HTTP/1.1 304 Not Modified\r\n" + head, success + "da", DISCONNECT);
-    try (ObjectStore polling = location.openForPolling(1, requestTimeout)) {
+    try (ObjectStore polling = location.openForPolling(1, requestTimeout, _ -> true)) {
       assertThat(polling.get("key").orElseThrow().content()).asString(US_ASCII).isEqualTo("data");
       assertThat(polling.getIfChanged("key", "\"1\""))
           .isInstanceOf(ConditionalRead.Unchanged.class);

@@ -65,7 +65,7 @@ class S3RepliesTest {
     Duration timeout = Duration.ofSeconds(60);
     store = createLocation("s3://bucket").open(1, timeout);
     sdkStore = createLocation("s3://bucket--ol-s3").open(1, timeout);
-    pollingStore = createLocation("s3://bucket").openForPolling(1, timeout);
+    pollingStore = createLocation("s3://bucket").openForPolling(1, timeout, _ -> true);
   }
 
   private StoreLocation createLocation(String url) {

@@ -12,7 +12,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,7 @@ class SlowConnectionCheckTest {
   private HttpServer server;
   @AutoClose ObjectStore store;
 
-  private void startServer(HttpHandler handler, Predicate<ObjectStore> check) throws IOException {
+  private void startServer(HttpHandler handler, ConnectionCheck check) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(task -> Thread.ofPlatform().daemon().start(task));
     server.createContext(
