@@ -128,4 +128,7 @@ many checks after the worst was over. And beyond 65,536 waiting calls a refused 
 ## The bound on waiting calls, alone
 
 Two alternating pairs of e8f9df0d on the idle development machine, with `--warm-up 40 --duration 1` and seeds 7351 and 7352. With the bound, 1.76 and 1.74 million checks failed, and without it 1.72 and 1.62.
-p99 of seconds 20-30 was 10 and 34 ms against 8 and 6. So the bound does not explain the cold start's failures, **and has no measured gain.** It stays for a lasting overload, which these runs did not have, and should go unless one shows that it helps.
+p99 of seconds 20-30 was 10 and 34 ms against 8 and 6. So the bound does not explain the cold start's failures, **and has no measured gain.**
+
+It was removed after c21514fb, without a run of a lasting overload. By the code it could not bound a client's memory there: it left out the calls that wait for a connection's window, and those that wait through an outage.
+The check timeout bounds all three, now that each client has its own timer. `HedgedCallTest` again requires that a lasting overload fails no call before its timeout.

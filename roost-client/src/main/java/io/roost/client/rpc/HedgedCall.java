@@ -388,7 +388,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
       if (!isOverload) {
         maxWaitNanos = Math.min(maxWaitNanos, context.maxOutageNanos - outageNanos);
       }
-      isRoundScheduled = delayNanos < maxWaitNanos && (!isOverload || budget.tryAddRefusedCall());
+      isRoundScheduled = delayNanos < maxWaitNanos;
       schedule =
           isRoundScheduled
               ? new RetryBudget.Schedule(
@@ -452,9 +452,7 @@ public abstract class HedgedCall<R, T> extends CompletableFuture<T> {
     private boolean endWait() {
       synchronized (HedgedCall.this) {
         isRoundScheduled = false;
-        if (previousFailure.getCode() == ErrorCode.OVERLOADED) {
-          budget.removeRefusedCall();
-        } else {
+        if (previousFailure.getCode() != ErrorCode.OVERLOADED) {
           outageNanos += context.getNowNanos() - scheduledNanos;
         }
         attempts.removeIf(attempt -> attempt.isFinished);

@@ -3,7 +3,6 @@ package io.roost.client.rpc;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -29,12 +28,6 @@ final class RetryBudget {
 
   /** Leaving an unresponsive reader costs what its reply earns, and may overdraw this much. */
   static final int MAX_FAILOVER_COUNT = 2500;
-
-  /**
-   * The calls that may wait for a retry after a refusal for overload. A longer backlog takes
-   * gigabytes, and its retries prolong the overload. See journal/decisions/dense-recovery.md.
-   */
-  static final int MAX_REFUSED_CALL_COUNT = 65_536;
 
   private static final int REPLIES_PER_ANSWERED_RETRY = REPLIES_PER_TOKEN * 3 / 2;
 
@@ -77,8 +70,6 @@ final class RetryBudget {
 
   /** The {@link #replyCount} from which there is a retry token. */
   private volatile long nextTokenReplyCount;
-
-  private final Semaphore refusedCallPermits = new Semaphore(MAX_REFUSED_CALL_COUNT);
 
   // Guarded by this. The balances are in replies.
   private long creditedReplyCount;
@@ -139,15 +130,6 @@ final class RetryBudget {
     boolean hasToken = retryBalance >= REPLIES_PER_TOKEN;
     addRetryBalance(hasToken ? -REPLIES_PER_TOKEN : 0);
     return hasToken || isClosed;
-  }
-
-  /** Returns whether one more refused call may wait, until {@link #removeRefusedCall}. */
-  boolean tryAddRefusedCall() {
-    return refusedCallPermits.tryAcquire();
-  }
-
-  void removeRefusedCall() {
-    refusedCallPermits.release();
   }
 
   /** Starts {@code retry} once it has a token or is the probe, unless it expires first. */

@@ -124,29 +124,6 @@ class HedgedCallTest {
   }
 
   @Test
-  void failsARefusedCallAtOnceOnlyWhileTooManyOthersWait() {
-    for (int i = 0; i < RetryBudget.MAX_REFUSED_CALL_COUNT; i++) {
-      var waiting = startCall(null);
-      replica.sendError(ErrorCode.OVERLOADED);
-      assertThat(waiting.isDone()).isFalse();
-    }
-    var excess = startCall(null);
-    replica.sendError(ErrorCode.OVERLOADED);
-    assertFailure(excess, ErrorCode.OVERLOADED);
-
-    var duringOutage = startCall(null);
-    List.of(replica, standby, lastChoice)
-        .forEach(reader -> reader.sendError(ErrorCode.STORE_UNAVAILABLE));
-    assertThat(duringOutage).isNotDone();
-
-    runRound(replica::sendReply);
-    runRound(replica::sendReply);
-    var later = startCall(null);
-    replica.sendError(ErrorCode.OVERLOADED);
-    assertThat(later).isNotDone();
-  }
-
-  @Test
   void reportsTheRefusalWhenItsRetryTimesOutOnAResponsiveReader() {
     var call = startCall(null);
     for (int round = 0; round < 2; round++) {
@@ -282,15 +259,7 @@ class HedgedCallTest {
           arrivals.subList(capacity, arrivals.size()).forEach(call -> call.onFailure(refusal));
         });
 
-    int answerCount = capacity * durationMillis;
-    assertThat(
-            calls.stream()
-                .filter(call -> call.isDone() && !call.isCompletedExceptionally())
-                .count())
-        .isEqualTo(answerCount);
-    assertThat(calls.stream().filter(call -> !call.isDone()).count())
-        .isGreaterThanOrEqualTo(
-            Math.min(calls.size() - answerCount, RetryBudget.MAX_REFUSED_CALL_COUNT));
+    assertThat(calls).filteredOn(CompletableFuture::isDone).hasSize(capacity * durationMillis);
     assertThat((double) replica.callCount / calls.size()).isLessThan(1.2);
   }
 
