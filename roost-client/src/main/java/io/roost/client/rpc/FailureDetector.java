@@ -23,7 +23,7 @@ public final class FailureDetector {
    * Samples lose weight with time and not with their number. So one pause hardly affects a busy
    * endpoint, while a few samples decide for an endpoint that has no others.
    */
-  private static final double DECAY_NANOS = 3e9;
+  static final double DECAY_NANOS = 3e9;
 
   private final FleetLatency fleetLatency;
   private final AtomicBoolean isResponsive = new AtomicBoolean(true);

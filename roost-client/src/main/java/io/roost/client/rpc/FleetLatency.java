@@ -27,12 +27,17 @@ public final class FleetLatency {
   /** About the cost of leaving the zone. A smaller difference is no reason to avoid a reader. */
   private static final float SLOW_MARGIN_NANOS = 1_500_000;
 
-  private float hedgeDelayNanos = 10_000_000;
+  private static final float INITIAL_HEDGE_DELAY_NANOS = 10_000_000;
 
-  /** The responses that may still exceed the hedge delay, as of {@code allowanceNanos}. */
+  /** A hedge delay above this multiple of the response time stems from an earlier overload. */
+  private static final float MAX_HEDGE_DELAY_RATIO = 8;
+
+  private float hedgeDelayNanos = INITIAL_HEDGE_DELAY_NANOS;
+
+  /** The responses that may still exceed the hedge delay, as of {@code sampleNanos}. */
   private float hedgeAllowance = MAX_HEDGED_RESPONSES_PER_SECOND;
 
-  private long allowanceNanos;
+  private long sampleNanos;
 
   /** The median of the readers' mean response times, weighted by their requests. */
   private float medianNanos = 1_000_000;
@@ -62,7 +67,9 @@ public final class FleetLatency {
   /** Records a response of a reader whose mean was {@code readerMeanNanos} before it. */
   void recordResponse(long responseNanos, float readerMeanNanos, long nowNanos) {
     if (readerMeanNanos <= getSlowThresholdNanos()) {
-      float share = takeHedgedShare(nowNanos);
+      float elapsedSeconds = advanceSampleTime(nowNanos);
+      decayHedgeDelay(Math.max((float) responseNanos, readerMeanNanos), elapsedSeconds);
+      float share = takeHedgedShare(elapsedSeconds);
       float direction = responseNanos > getHedgeDelayNanos() ? 1 - share : -share;
       hedgeDelayNanos =
           applyStep(hedgeDelayNanos, direction * HEDGE_DELAY_STEP, MIN_HEDGE_DELAY_NANOS);
@@ -71,14 +78,32 @@ public final class FleetLatency {
     medianNanos = applyStep(medianNanos, step, MIN_MEDIAN_NANOS);
   }
 
-  private float takeHedgedShare(long nowNanos) {
-    float allowance = hedgeAllowance;
-    long elapsedNanos = nowNanos - allowanceNanos;
+  /** Returns the seconds since the previous sample. */
+  private float advanceSampleTime(long nowNanos) {
+    long elapsedNanos = nowNanos - sampleNanos;
     // Another thread's reading of the clock may be later. The first one has an arbitrary origin.
-    if (elapsedNanos > 0 || elapsedNanos < -MAX_READ_IDLE_TIMEOUT_NANOS) {
-      allowanceNanos = nowNanos;
-      allowance += Math.abs(elapsedNanos / 1e9f) * MAX_HEDGED_RESPONSES_PER_SECOND;
+    if (elapsedNanos <= 0 && elapsedNanos >= -MAX_READ_IDLE_TIMEOUT_NANOS) {
+      return 0;
     }
+    sampleNanos = nowNanos;
+    return Math.abs(elapsedNanos / 1e9f);
+  }
+
+  /**
+   * Steps alone take 2,500 samples to undo an overload. A reader may forward that many checks in an
+   * hour, and would meanwhile wait 1.5 s for a paused peer. So the excess decays with time too. See
+   * journal/bugs/paused-zone-is-slower.md.
+   */
+  private void decayHedgeDelay(float responseNanos, float elapsedSeconds) {
+    float maxNanos = Math.max(INITIAL_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_RATIO * responseNanos);
+    if (hedgeDelayNanos > maxNanos) {
+      double factor = Math.exp(-elapsedSeconds * 1e9 / FailureDetector.DECAY_NANOS);
+      hedgeDelayNanos = Math.max(maxNanos, (float) (hedgeDelayNanos * factor));
+    }
+  }
+
+  private float takeHedgedShare(float elapsedSeconds) {
+    float allowance = hedgeAllowance + elapsedSeconds * MAX_HEDGED_RESPONSES_PER_SECOND;
     float share = Math.min(HEDGED_SHARE, allowance);
     hedgeAllowance = Math.min(MAX_HEDGED_RESPONSES_PER_SECOND, allowance - share);
     return share;
