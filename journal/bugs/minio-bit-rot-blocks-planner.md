@@ -26,6 +26,6 @@ On MinIO the fleet recovered from a damaged assignment in 10.8 s and from a dama
 **Rejected.** `UnreadableKeyStore` blocks for the retry timeout of 30 s, and accepts a control key under any prefix, so throttling of `members/` alone would look like damage. MinIO's code `SlowDownRead` is no proof either, since it also stands for a lost read quorum.
 
 **Cost.** A damaged assignment loses the saved rates, as invalid content does. Before the store's first publish there is no record of the nonces, so a damaged id is replaced with a new one.
-An unreadable key under `members/retired-store-ids/`, which exists only after a restore, still blocks a starting server: ignoring it could revive a retired id.
+An unreadable key under `members/retired-store-ids/` has [its own fix](unreadable-retired-ids-block-start.md).
 
 **Tests.** `RewritableKeyTest`, `MemberStateMachineTest.anUnreadableKeyDoesNotPreventPlanning` and `StoreIdentityTest.startingServerReplacesAnUnreadableKeyAndKeepsTheIds`.

@@ -336,7 +336,7 @@ public final class RestoreGuard {
             .formatted(ORIGIN_KEY, store.getUrl()));
   }
 
-  private boolean isConfirmed(Marker origin) {
+  boolean isConfirmed(Marker origin) {
     return readObject(getRecordKey(origin, CONFIRMATION_SUFFIX))
         .flatMap(RestoreGuard::decodeMarker)
         .filter(confirmation -> confirmation.value().equals(origin.writeTime()))

@@ -72,6 +72,9 @@ public final class StoreIdentity implements AutoCloseable {
   /** The nonces that an empty store has replaced. A restore of their store may follow. */
   private volatile List<String> noncesOfEmptiedStore = List.of();
 
+  /** The key under {@link #RETIRED_PREFIX} of {@link #lastOrigin}. */
+  private volatile @Nullable RewritableKey retiredKey;
+
   private volatile boolean wasProbeUnreadable;
   private volatile boolean wasRejected;
   private volatile boolean isRestoreRunning;
@@ -261,6 +264,13 @@ public final class StoreIdentity implements AutoCloseable {
     String fingerprint = readFingerprint(store);
     RestoreGuard.Marker origin = retireNoncesOfOriginal();
     List<String> fields = object.map(StoreIdentity::decodeNonces).orElse(List.of());
+    if (origin != null) {
+      Optional<StoredObject> unreadable = shareRetiredNonces(origin);
+      if (unreadable.isPresent()) {
+        setIds(selectUnretiredNonces(fields, origin, unreadable.get()), fingerprint);
+        return true;
+      }
+    }
     boolean isConfirmed = fingerprint != null && fields.contains(fingerprint);
     boolean isCopied =
         !isConfirmed
@@ -337,9 +347,10 @@ public final class StoreIdentity implements AutoCloseable {
     }
     try {
       // A restore that is in progress may have copied the origin key, but not the probe key yet.
-      if (!isRestored()) {
-        store.put(getOriginKey(ORIGIN_PREFIX, origin), encodeNonces(nonces), WriteCondition.NONE);
+      if (isRestored() && !new RestoreGuard(store, StoreRetrier.NONE).isConfirmed(origin)) {
+        return;
       }
+      store.put(getOriginKey(ORIGIN_PREFIX, origin), encodeNonces(nonces), WriteCondition.NONE);
     } catch (StoreException failure) {
       if (failure.isTransient()) {
         return; // The next refresh repeats it.
@@ -368,7 +379,6 @@ public final class StoreIdentity implements AutoCloseable {
     }
     noncesOfEmptiedStore = List.of();
     lastOrigin = origin;
-    shareRetiredNonces(getOriginKey(RETIRED_PREFIX, origin));
     return origin;
   }
 
@@ -405,10 +415,29 @@ public final class StoreIdentity implements AutoCloseable {
         && new RestoreGuard(store, StoreRetrier.NONE).hasOtherRecordedTime(origin);
   }
 
-  /** Merges {@link #retiredNonces} with {@code key}. The next refresh repeats a lost write. */
-  private void shareRetiredNonces(String key) {
+  /**
+   * Merges {@link #retiredNonces} with their key. The next refresh repeats a lost write. Returns
+   * the key's object if it is unreadable. It may then be intact, so it is not overwritten.
+   */
+  private Optional<StoredObject> shareRetiredNonces(RestoreGuard.Marker origin) {
+    String key = getOriginKey(RETIRED_PREFIX, origin);
+    RewritableKey current = retiredKey;
+    if (current == null || !current.getKey().equals(key)) {
+      current = new RewritableKey(store, key);
+      retiredKey = current;
+    }
     try {
-      List<String> stored = store.get(key).map(StoreIdentity::decodeNonces).orElse(List.of());
+      Optional<StoredObject> object = current.readObject();
+      if (object.isPresent() && object.get().content().length == 0) {
+        Optional<StoredObject> emptyObject = object;
+        try {
+          // The key may also be readable and empty, which is invalid content like any other.
+          object = store.get(key);
+        } catch (StoreException _) {
+          return emptyObject;
+        }
+      }
+      List<String> stored = object.map(StoreIdentity::decodeNonces).orElse(List.of());
       retiredNonces.addAll(stored);
       if (!stored.containsAll(retiredNonces)) {
         store.put(key, encodeNonces(List.copyOf(retiredNonces)), WriteCondition.NONE);
@@ -418,6 +447,26 @@ public final class StoreIdentity implements AutoCloseable {
         throw failure;
       }
     }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the nonces in {@code fields} that a server has recorded as in use since the last write
+   * of {@code retired}. Fails if there is none, because any other nonce may be retired.
+   */
+  private List<String> selectUnretiredNonces(
+      List<String> fields, RestoreGuard.Marker origin, StoredObject retired) {
+    return store
+        .get(getOriginKey(ORIGIN_PREFIX, origin))
+        .filter(recorded -> !recorded.lastModified().isBefore(retired.lastModified()))
+        .map(recorded -> decodeNonces(recorded).stream().filter(fields::contains).toList())
+        .map(this::removeRetiredNonces)
+        .filter(nonces -> !nonces.isEmpty())
+        .orElseThrow(() ->
+            new StoreException(
+                StoreException.Kind.UNAVAILABLE,
+                getOriginKey(RETIRED_PREFIX, origin)
+                    + " is unreadable, and no server has recorded the ids since it was written"));
   }
 
   private List<String> removeRetiredNonces(List<String> nonces) {

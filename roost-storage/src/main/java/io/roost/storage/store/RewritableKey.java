@@ -12,12 +12,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A store with its own checksums, such as MinIO, answers each read of a damaged object with a
  * 503, and accepts an overwrite. This class reports such an object as empty, and thus invalid. That
- * is no proof of damage, so the key must hold nothing that its users cannot recompute.
+ * is no proof of damage, so the key must hold nothing that its users cannot recompute, or else they
+ * must not overwrite it.
  */
 public final class RewritableKey {
   private static final Logger LOGGER = LoggerFactory.getLogger(RewritableKey.class);
 
-  /** The consecutive failures after which the key is compared with another in its directory. */
+  /** The consecutive failures after which the key is compared with another in its top directory. */
   private static final int MIN_FAILURE_COUNT = 10;
 
   /**
@@ -36,6 +37,10 @@ public final class RewritableKey {
   public RewritableKey(ObjectStore store, String key) {
     this.store = store;
     this.key = key;
+  }
+
+  public String getKey() {
+    return key;
   }
 
   /** As {@link ObjectStore#get}, but an unreadable object has no content and its listed ETag. */
@@ -60,12 +65,12 @@ public final class RewritableKey {
 
   /**
    * Lists before it reads, so that the ETag is not that of a later repair. The control key shares
-   * the directory, because stores throttle by prefix.
+   * the top directory, because stores throttle by prefix.
    */
   private Optional<ObjectSummary> findUnreadableObject() {
     failureCount.set(0);
-    String directory = key.substring(0, key.lastIndexOf('/') + 1);
-    List<ObjectSummary> objects = store.listFirstObjects(directory, "", StoreRetrier.NONE);
+    String directory = key.substring(0, key.indexOf('/') + 1);
+    List<ObjectSummary> objects = store.list(directory);
     return objects.stream()
         .filter(object -> object.length() > 0 && !object.key().equals(key))
         .sorted(Comparator.comparingLong(ObjectSummary::length))
