@@ -17,7 +17,7 @@ On the same three readers the count and a split were then refused after 2.1 s, a
 With 24 callers of 720 MB counts for 25 s and reads that took 800 ms, 11b557a refused 35 counts after a wait of 10 s, at up to 30 s.
 Now every refusal came within 4.3 s, which is the wait for two budgets. The slowest admitted count took 120 s, against 41 s.
 
-**Tests.** `busyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork` and `countThatHasBegunOutwaitsAForwardedPart` in `DistributedCountTest`.
+**Tests.** `busyCoordinatorRefusesAfterTwoSecondsAndBeforeAnyWork` and `countThatHasBegunAndAForwardedPartAreNeverRefused` in `DistributedCountTest`.
 
 **Cost.** A reader that runs seven large scans refuses a large count even if peers hold all its data. In a sustained overload,
 smaller scans can pass an admitted one that needs most of a budget until its caller's timeout. Beside seven running exports, a page of

@@ -9,6 +9,6 @@ Found by an independent model tester, in the review of [the hold for a starved s
 **Fix.** The dispatcher tries the starved waiter first, and skips held ones. There is no hold while the budget is empty, since held requests may have the sibling bytes that the starved one needs.
 That second deadlock was found by reading.
 
-**Tests.** `heldRequestThatNeedsTheHeadroomDoesNotBlockTheStarvedScan` and `starvedScanHoldsNoRequestWhileItWaitsOnlyForASiblingBudget` in `AdmissionQueueTest`.
+**Tests.** `AdmissionQueueTest.twoRequestsThatEachNeedMostOfTheBudgetDoNotBlockEachOther`. b56caad4 removed the hold, and its two tests: requests now start strictly in the order of their tags.
 
 **Cost.** None measured: the starved export of the first case still ends after 22 s.

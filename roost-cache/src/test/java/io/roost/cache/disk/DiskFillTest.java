@@ -403,6 +403,26 @@ final class DiskFillTest {
     assertThat(disk.countMisses(disk.catalog.get("busy"))).isZero();
   }
 
+  /** The versions of {@code busy} alone would take twice the write rate. */
+  @Test
+  void newVersionsOfOneSegmentLeaveOthersAShareOfTheWriteRate() {
+    disk.writeBytesPerSecond = MIB;
+    disk.publishSegment("busy", 200);
+    disk.startTier(64 * MIB);
+    SegmentVersion other = disk.publishSegment("other", 800);
+    disk.tier.onSegmentChange("other");
+
+    for (int i = 0; i < 100; i++) {
+      disk.setRate("busy", 1000);
+      disk.setRate("other", 1);
+      disk.tier.onSegmentChange(disk.publishSegment("busy", 200).segment());
+      Duration endTime = disk.getElapsedTime().plusMillis(100);
+      disk.fillUntil(() -> disk.getElapsedTime().compareTo(endTime) >= 0);
+    }
+
+    assertThat(disk.countMisses(other)).isZero();
+  }
+
   @Test
   void standbyCopiesWithoutChecksLoadAtHalfTheWriteRate() {
     IntStream.range(0, 20).forEach(index -> disk.publishSegment("segment-" + index, 120));

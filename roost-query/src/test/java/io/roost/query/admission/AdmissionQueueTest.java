@@ -194,6 +194,18 @@ class AdmissionQueueTest {
     assertThat(small).isCompleted();
   }
 
+  @Test
+  void twoRequestsThatEachNeedMostOfTheBudgetDoNotBlockEachOther() {
+    var wide = queue.requestAdmission("wide", new QueueRequest(1600, 2000, 60 * SECOND));
+    var narrower = queue.requestAdmission("narrower", new QueueRequest(1500, 1000, 60 * SECOND));
+    nowNanos += 10 * SECOND;
+    ticks.remove().run();
+
+    running.close();
+    narrower.resultNow().close();
+    assertThat(wide).isCompleted();
+  }
+
   private CompletableFuture<Reservation> requestLarge(Object client) {
     return request(client, 1000, 1000);
   }
