@@ -100,7 +100,7 @@ public final class FleetDriver {
     return verifySender(probe.sender()).thenApply(_ -> new StatusMessage(self, getState()));
   }
 
-  /** Fails with {@code conflict} unless this reader is the planner and has an assignment. */
+  /** Fails unless this reader is the planner and has an assignment. */
   public CompletableFuture<PlanMessage> handleReport(ReportMessage report) {
     return verifySender(report.status().member())
         .thenApplyAsync(_ -> requireNonNull(member).answerReport(report), scheduler);

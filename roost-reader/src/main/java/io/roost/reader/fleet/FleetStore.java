@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The control plane's objects in the store, under {@code members/}. Thread-safe; never blocks. */
 public class FleetStore {
@@ -33,6 +34,9 @@ public class FleetStore {
   private final RewritableKey assignmentKey;
   private final Executor executor;
   private final Executor lookupExecutor;
+
+  /** A listing that was queued before the drain ended must not restore this registration. */
+  private volatile @Nullable Registration deletedRegistration;
 
   /**
    * Both executors run blocking requests.
@@ -83,6 +87,7 @@ public class FleetStore {
   }
 
   CompletableFuture<?> deleteRegistration(Registration self) {
+    deletedRegistration = self;
     return runAsync(() -> store.delete(self.getKey()), executor);
   }
 
@@ -115,7 +120,7 @@ public class FleetStore {
             .filter(object -> object.key().equals(self.getKey()))
             .map(ObjectSummary::lastModified)
             .findAny();
-    if (registeredAt.isEmpty()) {
+    if (registeredAt.isEmpty() && !self.equals(deletedRegistration)) {
       store.put(self.getKey(), new byte[0], WriteCondition.NONE);
     }
     Instant expiredBefore =

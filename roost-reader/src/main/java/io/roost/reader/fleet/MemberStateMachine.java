@@ -129,12 +129,19 @@ final class MemberStateMachine extends StateMachine {
     }
   }
 
-  /** Fails with {@code conflict} unless this reader is the planner and has an assignment. */
+  /**
+   * Fails with {@code conflict} unless this reader is the planner and has an assignment. Without
+   * the store it will not become one, so {@code reader_unavailable} lets the sender take the lease.
+   */
   PlanMessage answerReport(ReportMessage report) {
     PlannerStateMachine current = planner;
     PlanMessage plan = current == null ? null : current.answerReport(report);
     if (plan == null) {
-      throw new RoostException(ErrorCode.CONFLICT, "reader " + self.id() + " is not the planner");
+      throw new RoostException(
+          current != null || environment.catalog().isFresh()
+              ? ErrorCode.CONFLICT
+              : ErrorCode.READER_UNAVAILABLE,
+          "reader " + self.id() + " is not the planner");
     }
     return plan;
   }
@@ -264,7 +271,8 @@ final class MemberStateMachine extends StateMachine {
 
   private CompletableFuture<Void> sendReport(Registration holder, ReportMessage report) {
     boolean isHolder = holder.equals(registration);
-    if (isHolder && planner == null && !stopped.isDone()) {
+    // The planner may have stopped while this cycle sampled the load.
+    if (isHolder && planner == null && locator.hasPlanner() && !stopped.isDone()) {
       LOGGER.info("This reader is now the planner");
       Assignment current = hasPlan && hasMembers(getAssignment()) ? getAssignment() : null;
       var started = new PlannerStateMachine(environment, current);

@@ -46,6 +46,11 @@ final class PlannerLocator {
         .thenApplyAsync(lease -> planner = lease.holder(), member.scheduler);
   }
 
+  /** Returns whether no failure has followed the last result of {@link #findPlanner}. */
+  boolean hasPlanner() {
+    return planner != null;
+  }
+
   void recordReply() {
     failedPlanner = null;
   }

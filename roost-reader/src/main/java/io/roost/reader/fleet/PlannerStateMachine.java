@@ -70,6 +70,11 @@ final class PlannerStateMachine extends StateMachine {
   private boolean isStopping;
   private long saveTick;
   private long lastPeerReportTick;
+  private long lastLeaseReadTick;
+
+  /** How long this reader has been absent from its own plans after a failure. */
+  private int removedTicks;
+
   private boolean hasRefusedRenewal;
   private long changeId;
   private long saveId;
@@ -123,6 +128,14 @@ final class PlannerStateMachine extends StateMachine {
           () -> store.readSavedAssignment().thenComposeAsync(this::restorePlanner, scheduler));
     }
     if (current == null) {
+      return;
+    }
+    removedTicks = current.isRemoved(self) ? removedTicks + 1 : 0;
+    // Without the store it can neither admit a reader nor see a successor. The members have the
+    // plan without this reader by now.
+    if (Math.min(removedTicks, tickCount - lastLeaseReadTick) >= MESSAGE_TIMEOUT_TICKS) {
+      LOGGER.warn("This reader stops planning, because it cannot reach the store");
+      stopped.complete(null);
       return;
     }
     continueScan(current);
@@ -196,6 +209,7 @@ final class PlannerStateMachine extends StateMachine {
         .readLease()
         .thenComposeAsync(
             lease -> {
+              lastLeaseReadTick = tickCount;
               PlannerLease update = lease.findUpdate(registration, null, scheduler.getWallMillis());
               if (isHeldByOther(lease)) {
                 stopped.complete(null);
@@ -215,10 +229,16 @@ final class PlannerStateMachine extends StateMachine {
   /**
    * Returns whether the reader that requests a renewal is the one at fault. That reader may be no
    * member yet, so a planner needs a report from some other reader as well as a majority.
+   *
+   * <p>An overload delays each member's reports, but some keep arriving. So the majority has {@link
+   * #ISOLATION_TIMEOUT_TICKS} to report unless no report has arrived for the message timeout.
    */
   private boolean isReachable() {
-    return (planner == null || planner.hasMajority())
-        && tickCount - lastPeerReportTick < ISOLATION_TIMEOUT_TICKS;
+    long idleTicks = tickCount - lastPeerReportTick;
+    int reportTimeoutTicks =
+        idleTicks < MESSAGE_TIMEOUT_TICKS ? ISOLATION_TIMEOUT_TICKS : MESSAGE_TIMEOUT_TICKS;
+    return (planner == null || planner.hasMajority(reportTimeoutTicks))
+        && idleTicks < ISOLATION_TIMEOUT_TICKS;
   }
 
   private boolean isHeldByOther(PlannerLease lease) {

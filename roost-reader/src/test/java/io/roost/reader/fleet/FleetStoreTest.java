@@ -45,9 +45,16 @@ final class FleetStoreTest {
 
   @Test
   void registersAgainWhenItsRegistrationDisappears() {
-    store.deleteRegistration(FIRST).join();
+    objects.delete(FIRST.getKey());
     store.deleteObsoleteRegistrations(FIRST).join();
     assertThat(store.hasRegistration(FIRST).join()).isTrue();
+  }
+
+  @Test
+  void doesNotRegisterAgainAfterDeregistering() {
+    store.deleteRegistration(FIRST).join();
+    store.deleteObsoleteRegistrations(FIRST).join();
+    assertThat(store.hasRegistration(FIRST).join()).isFalse();
   }
 
   @Test

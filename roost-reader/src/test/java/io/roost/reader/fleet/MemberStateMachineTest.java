@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,11 +62,12 @@ final class MemberStateMachineTest {
       Assignment.createDefault(List.of(SELF, PEER), 1 << 30).target().topology();
   private static final SegmentRule BY_RANGE = new SegmentRule(true, 1);
 
-  private static final Catalog EMPTY_CATALOG =
+  private boolean isCatalogFresh = true;
+  private final Catalog emptyCatalog =
       new Catalog() {
         @Override
         public boolean isFresh() {
-          return true;
+          return isCatalogFresh;
         }
 
         @Override
@@ -117,11 +119,13 @@ final class MemberStateMachineTest {
 
   private int damagedReadCount;
   private String unwritableKey;
+  private boolean isStoreUnavailable;
+  private boolean isPeerStale;
 
   @BeforeEach
   void startMember() {
     giveLeaseToPlanner();
-    driver.start(EMPTY_CATALOG, new FakeDataPlane());
+    driver.start(emptyCatalog, new FakeDataPlane());
   }
 
   @Test
@@ -172,7 +176,7 @@ final class MemberStateMachineTest {
             new VirtualScheduler(),
             new FakePlanner(),
             otherStore,
-            EMPTY_CATALOG,
+            emptyCatalog,
             new FakeDataPlane());
 
     new PlannerStateMachine(environment, assignment).runTicks();
@@ -258,6 +262,67 @@ final class MemberStateMachineTest {
     assertThat(contestLease(/* answersProbes= */ true)).isEqualTo(Registration.of(PEER));
   }
 
+  /** Each of eight peers reports once in 4 s, as when every other report times out. */
+  @Test
+  void aPlannerKeepsItsLeaseWhileReportsAreLate() {
+    List<Member> peers = startPlanning(/* peerCount= */ 8);
+    for (int attempt = 0; attempt < 60; attempt++) {
+      var _ = sendReport(peers.get(attempt % peers.size())).resultNow();
+      tryTakeLease(PEER);
+      assertThat(store.readLease().join().holder()).isEqualTo(Registration.of(SELF));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 14", "2, 30"})
+  void aPlannerLosesItsLeaseIfOnlyAMinorityReports(int reportingCount, int attemptCount) {
+    List<Member> peers = startPlanning(/* peerCount= */ 8);
+    for (int attempt = 0; attempt < attemptCount; attempt++) {
+      peers.subList(0, reportingCount).forEach(peer -> assertThat(sendReport(peer)).isDone());
+      tryTakeLease(peers.getLast());
+    }
+
+    assertThat(store.readLease().join().holder()).isEqualTo(Registration.of(peers.getLast()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlannerStopsIfItAloneHasLostTheStore(boolean arePeersStale) {
+    List<Member> peers = startPlanning(/* peerCount= */ 2);
+    peers.forEach(peer -> assertThat(sendReport(peer)).isCompleted());
+    isStoreUnavailable = true;
+    isCatalogFresh = false;
+    isPeerStale = arePeersStale;
+    List<Member> lastMembers = List.of();
+    for (int round = 0; round < 12; round++) {
+      for (Member peer : peers) {
+        CompletableFuture<PlanMessage> plan = sendReport(peer);
+        if (!plan.isCompletedExceptionally()) {
+          lastMembers = plan.resultNow().assignment().serving().topology().getMembers();
+        }
+      }
+      runTicks(500);
+    }
+
+    assertThat(driver.isPlanner()).isEqualTo(arePeersStale);
+    assertThat(lastMembers).containsAll(peers).hasSize(arePeersStale ? 3 : 2);
+    if (!arePeersStale) {
+      assertThat(RoostException.from(sendReport(PEER).exceptionNow()).getCode())
+          .isEqualTo(ErrorCode.READER_UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void aDrainedPlannerDoesNotRegisterAgain() {
+    restartFleet();
+    assertThat(store.hasRegistration(Registration.of(SELF)).join()).isTrue();
+    CompletableFuture<?> drain = driver.drain();
+    runTicks(FleetStore.REGISTRATION_EXPIRY.toMillis());
+
+    assertThat(drain).isCompleted();
+    assertThat(store.hasRegistration(Registration.of(SELF)).join()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPlannerKeepsItsLeaseFromAJoiningReaderOnlyIfAnotherReports(boolean receivesReports) {
@@ -291,6 +356,9 @@ final class MemberStateMachineTest {
     assertThat(damagedKey).as("the key that was not overwritten").isNull();
     assertThat(driver.isPlanner()).isTrue();
     assertThat(driver.isJoined()).isTrue();
+    // The assignment that was saved before the test has no member.
+    Assignment saved = store.readSavedAssignment().join().orElseThrow().assignment();
+    assertThat(saved.serving().topology().getMembers()).contains(SELF);
   }
 
   @Test
@@ -467,18 +535,28 @@ final class MemberStateMachineTest {
    * which no peer's report arrives and {@link #PEER} tries to acquire the lease.
    */
   private Registration contestLease(boolean answersProbes) {
-    List<Member> peers = List.of(PEER, new Member("third", new HostPort("localhost", 4), 4, ""));
+    List<Member> peers = startPlanning(/* peerCount= */ 2);
     probeResponders = answersProbes ? peers : List.of();
-    assignment = Assignment.createDefault(List.of(SELF, PEER, peers.getLast()), 1 << 30);
-    runTicks(1000);
-    reportError = ErrorCode.READER_UNAVAILABLE;
-    assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
-    reportError = null;
-
     for (int attempt = 0; attempt < 20; attempt++) {
       tryTakeLease(PEER);
     }
     return store.readLease().join().holder();
+  }
+
+  /** Makes this reader the planner, and returns its peers, which answer probes. */
+  private List<Member> startPlanning(int peerCount) {
+    List<Member> peers =
+        IntStream.range(3, 3 + peerCount)
+            .mapToObj(i -> i == 3 ? PEER : new Member("r" + i, new HostPort("localhost", i), i, ""))
+            .toList();
+    probeResponders = peers;
+    assignment =
+        Assignment.createDefault(Stream.concat(Stream.of(SELF), peers.stream()).toList(), 1 << 30);
+    runTicks(1000);
+    reportError = ErrorCode.READER_UNAVAILABLE;
+    assertTakesLeaseAfter(MESSAGE_TIMEOUT.toMillis());
+    reportError = null;
+    return peers;
   }
 
   /** Lets this reader take a free lease, with {@link #TOPOLOGY} as the saved one. */
@@ -491,13 +569,17 @@ final class MemberStateMachineTest {
   }
 
   private PlanMessage sendPeerReport() {
-    store.addRegistration(Registration.of(PEER)).join();
-    var status = new MemberStatus(PEER, false, false, 1 << 30, TOPOLOGY.getId(), List.of());
+    return sendReport(PEER).resultNow();
+  }
+
+  private CompletableFuture<PlanMessage> sendReport(Member peer) {
+    backend.put(Registration.of(peer).getKey(), new byte[0], WriteCondition.NONE);
+    var status = new MemberStatus(peer, false, isPeerStale, 1 << 30, TOPOLOGY.getId(), List.of());
     CompletableFuture<PlanMessage> plan =
         driver.handleReport(
             new ReportMessage(status, LoadReport.EMPTY, List.of(), 0, List.of(), 1));
     runTicks(1);
-    return plan.resultNow();
+    return plan;
   }
 
   /** Acts for half a second as a {@code reader} that cannot reach this one. */
@@ -551,7 +633,7 @@ final class MemberStateMachineTest {
         damagedReadCount++;
         throw new StoreException(StoreException.Kind.THROTTLED, "503 SlowDownRead for " + key);
       }
-      if (operation == Operation.PUT && key.equals(unwritableKey)) {
+      if (isStoreUnavailable || (operation == Operation.PUT && key.equals(unwritableKey))) {
         throw new StoreException(StoreException.Kind.UNAVAILABLE, "timeout for " + key);
       }
       T response = request.get();

@@ -158,6 +158,36 @@ public final class AssignmentPlanner {
         previous.standbyShare());
   }
 
+  /**
+   * Returns the assignment without the replicas of lost zones. With the same counts, readers
+   * without a copy would take their ranks, and callers would leave the warm replicas for those. The
+   * target keeps two replicas. See journal/bugs/paused-zone-is-slower.md.
+   */
+  static Assignment removeLostReplicas(Assignment previous, int remainingZoneCount) {
+    Topology topology = previous.serving().topology();
+    return new Assignment(
+        previous.epoch(),
+        scaleReplicaCounts(previous.serving(), topology, remainingZoneCount, /* minCount= */ 1),
+        scaleReplicaCounts(previous.target(), topology, remainingZoneCount, /* minCount= */ 2),
+        previous.standbyShare());
+  }
+
+  /** Ranks take the zones in turn, so no zone has more than its share, rounded up. */
+  private static Placement scaleReplicaCounts(
+      Placement placement, Topology before, int remainingZoneCount, int minCount) {
+    int zoneCount = before.getZoneCount();
+    Map<String, SegmentRule> rules = new HashMap<>(placement.rules());
+    rules.replaceAll((_, rule) -> {
+      int count = rule.replicaCount();
+      int lostCount = (zoneCount - remainingZoneCount) * Math.ceilDiv(count, zoneCount);
+      return count >= before.getMemberCount() || count <= minCount
+          ? rule
+          : new SegmentRule(rule.isByRange(), Math.max(minCount, count - lostCount));
+    });
+    rules.values().removeIf(SegmentRule.DEFAULT::equals);
+    return new Placement(placement.topology(), Map.copyOf(rules));
+  }
+
   static Assignment createSuccessor(
       Assignment previous, Placement serving, Placement target, float standbyShare) {
     int epoch = previous.epoch() + (serving.equals(previous.serving()) ? 0 : 1);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Membership {
   private static final int SUSPICION_TICKS = 3 * MESSAGE_TIMEOUT_TICKS / 4;
   private static final int MULTIPLE_REMOVAL_TICKS = WARM_TIMEOUT_TICKS / 3;
+  private static final int MULTIPLE_STALE_TICKS = 2 * WARM_TIMEOUT_TICKS / 3;
   private static final int WITNESS_COUNT = 2;
 
   private static final class Entry {
@@ -62,6 +63,10 @@ final class Membership {
   }
 
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private Set<Member> staleMembers = Set.of();
+
+  /** How long {@link #staleMembers} has been a minority and gained no member. */
+  private int stableStaleTicks;
 
   /** Adds a member that was serving before this planner started. */
   void addMember(Member member) {
@@ -134,8 +139,13 @@ final class Membership {
       entry.ticksSinceReport++;
       entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
     }
-    // A store that fails or throttles several readers would fail their successors too.
-    if (listMembers(entry -> entry.staleTicks > 0).size() > 1 + entries.size() / 100) {
+    Set<Member> stale = Set.copyOf(listMembers(entry -> entry.staleTicks > 0));
+    boolean isStable = staleMembers.containsAll(stale) && 2 * stale.size() < entries.size();
+    stableStaleTicks = isStable ? stableStaleTicks + 1 : 0;
+    staleMembers = stale;
+    // A store that fails or throttles several readers would fail their successors too. A network
+    // partition differs in that it keeps affecting the same ones.
+    if (stale.size() > 1 + entries.size() / 100 && stableStaleTicks < MULTIPLE_STALE_TICKS) {
       entries.values().forEach(entry -> entry.staleTicks = 0);
     }
     int suspectCount = listSuspects().size();
@@ -166,9 +176,8 @@ final class Membership {
   }
 
   /** A member that only answers probes gets no plans, so it counts as missing. */
-  boolean hasReportingMajority() {
-    return hasMajority(
-        entry -> entry.isSuspect() || entry.ticksSinceReport >= MESSAGE_TIMEOUT_TICKS);
+  boolean hasReportingMajority(int reportTimeoutTicks) {
+    return hasMajority(entry -> entry.isSuspect() || entry.ticksSinceReport >= reportTimeoutTicks);
   }
 
   /** Returns whether over half of the members of {@code serving} are alive and warm. */

@@ -77,6 +77,9 @@ public final class Planner {
   private int warmingTicks;
   private int ruleWaitTicks;
 
+  /** Rules do not change before this tick, so that readers can report on the last change. */
+  private int nextRuleTick;
+
   /** What served before the first step toward the target, or null if no step has been taken. */
   private @Nullable Topology moveOrigin;
 
@@ -255,8 +258,15 @@ public final class Planner {
     return membership.listSuspects();
   }
 
-  public boolean hasMajority() {
-    return membership.hasReportingMajority();
+  /** Returns whether a majority is alive and has reported within {@code reportTimeoutTicks}. */
+  public boolean hasMajority(int reportTimeoutTicks) {
+    return membership.hasReportingMajority(reportTimeoutTicks);
+  }
+
+  /** Returns whether {@code member} has failed and serves no more. */
+  public boolean isRemoved(Member member) {
+    return membership.hasFailed(member)
+        && assignment.serving().topology().findMemberIndex(member) == NO_MEMBER;
   }
 
   /** Updates the assignment, and returns the rates that readers need at once. */
@@ -287,7 +297,7 @@ public final class Planner {
         rates.endInterval(Math.min(MAX_INTERVAL_SECONDS, (nowNanos - intervalStartNanos) / 1e9f));
     intervalStartNanos = nowNanos;
     // Warm holders need a whole interval to report on a new rule.
-    if (tickCount % TICKS_PER_SECOND == 0
+    if ((tickCount % TICKS_PER_SECOND == 0 && tickCount >= nextRuleTick)
         || !membership.hasWarmMajority(assignment.serving().topology())) {
       changes.addAll(updateRules(cacheBytes));
     }
@@ -318,7 +328,17 @@ public final class Planner {
       moveOrigin = null;
     }
     warmingTicks = target.equals(serving) ? 0 : warmingTicks + 1;
-    serving = membership.hasWarmMajority(serving) ? removeFailedMembers(serving, target) : target;
+    if (membership.hasWarmMajority(serving)) {
+      Topology remaining = removeFailedMembers(serving, target);
+      if (remaining.getZoneCount() < serving.getZoneCount()) {
+        assignment = AssignmentPlanner.removeLostReplicas(assignment, remaining.getZoneCount());
+        ruleWaitTicks = 0;
+        nextRuleTick = tickCount + TICKS_PER_SECOND;
+      }
+      serving = remaining;
+    } else {
+      serving = target;
+    }
     if (target.getId() == serving.getId()) {
       serving = target;
     } else if (moveOrigin != null

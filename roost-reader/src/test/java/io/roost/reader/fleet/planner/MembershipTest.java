@@ -25,7 +25,7 @@ final class MembershipTest {
     fleet.reportingMembers.subList(6, 12).clear();
     fleet.runSeconds(29);
     assertThat(fleet.getServingMembers()).hasSize(12);
-    assertThat(fleet.planner.hasMajority()).isFalse();
+    assertThat(fleet.planner.hasMajority(Integer.MAX_VALUE)).isFalse();
 
     fleet.runSeconds(2);
     assertThat(fleet.getServingMembers()).hasSize(6);
@@ -70,6 +70,35 @@ final class MembershipTest {
     assertThat(fleet.getServingMembers())
         .hasSize(11)
         .doesNotContainAnyElementsOf(fleet.staleMembers);
+  }
+
+  @Test
+  void removesAMinorityThatHasLostTheStoreForTwelveSeconds() {
+    fleet.staleMembers.addAll(fleet.reportingMembers.subList(0, 4));
+    fleet.runSeconds(11);
+    assertThat(fleet.getServingMembers()).hasSize(12);
+
+    fleet.runSeconds(2);
+    assertThat(fleet.getServingMembers())
+        .containsExactlyInAnyOrderElementsOf(fleet.reportingMembers.subList(4, 12));
+
+    fleet.staleMembers.clear();
+    fleet.runSeconds(10);
+    assertThat(fleet.getServingMembers()).hasSize(12);
+  }
+
+  @Test
+  void removesNoReaderWhileTheStoreFailsHalfOfThemOrFurtherOnes() {
+    fleet.staleMembers.addAll(fleet.reportingMembers.subList(0, 6));
+    fleet.runSeconds(30);
+    assertThat(fleet.getServingMembers()).hasSize(12);
+
+    fleet.staleMembers.subList(3, 6).clear();
+    for (Member throttled : fleet.reportingMembers.subList(6, 12)) {
+      fleet.staleMembers.set(0, throttled);
+      fleet.runSeconds(5);
+      assertThat(fleet.getServingMembers()).hasSize(12);
+    }
   }
 
   @Test

@@ -109,6 +109,11 @@ final class PlannerFixture {
     }
   }
 
+  int getLayout(String segment) {
+    ObjectDescriptor object = versions.get(segment).object();
+    return PartitionScheme.chooseLayout(object.length(), object.firstKey(), object.lastKey());
+  }
+
   Assignment getAssignment() {
     return planner.getAssignment();
   }

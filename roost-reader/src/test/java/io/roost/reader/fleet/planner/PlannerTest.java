@@ -6,13 +6,13 @@ import static io.roost.reader.fleet.planner.FleetTimeouts.TICKS_PER_SECOND;
 import static io.roost.reader.fleet.planner.FleetTimeouts.WARM_TIMEOUT_TICKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.protocol.Member;
 import io.roost.protocol.placement.Assignment;
 import io.roost.protocol.placement.LoadReport;
 import io.roost.protocol.placement.Placement;
 import io.roost.protocol.placement.SegmentLoad;
+import io.roost.protocol.placement.SegmentPlacement;
 import io.roost.protocol.placement.SegmentRate;
 import io.roost.protocol.placement.Topology;
 import java.util.ArrayList;
@@ -22,26 +22,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlannerTest {
   private final PlannerFixture fleet = new PlannerFixture(3, 1 << 30);
-
-  @Test
-  void expectedFailureAPlannerKeepsItsMajorityWhileReportsAreLate() {
-    var overloaded = new PlannerFixture(9, 1 << 30);
-    overloaded.runSeconds(1);
-    List<Member> members = List.copyOf(overloaded.reportingMembers);
-    overloaded.reportingMembers.retainAll(List.of(members.getFirst()));
-    for (int second = 0; second < 3; second++) {
-      overloaded.runSeconds(1);
-      members.forEach(member -> overloaded.planner.recordProbeReply(member, false));
-    }
-
-    assertThat(overloaded.getServingMembers()).hasSameSizeAs(members);
-    assertThatThrownBy(() -> assertThat(overloaded.planner.hasMajority()).isTrue())
-        .isInstanceOf(AssertionError.class);
-  }
 
   @Test
   void runningSavedMembersServeUntilAJoiningPlannerIsWarm() {
@@ -86,6 +71,47 @@ final class PlannerTest {
     fleet.runSeconds(2);
 
     assertThat(fleet.getServingMembers()).isEqualTo(survivors);
+  }
+
+  /** The zone's members leave in one tick, or in one second each. */
+  @ParameterizedTest
+  @CsvSource({"9, 9", "9, 1", "48, 48"})
+  void aLostZoneAddsNoReplicaThatIsNotWarm(int memberCount, int failuresPerSecond) {
+    var zones = new PlannerFixture(memberCount, 1 << 30);
+    zones.addSegment("global", 30 << 20, 60_000);
+    zones.addSegment("audience", 3 << 20, 3_000);
+    zones.addSegment("small", 100 << 10, 300);
+    zones.runSeconds(10);
+    Placement before = zones.getAssignment().serving();
+    assertThat(before.rules().values()).anyMatch(rule -> rule.replicaCount() >= 3);
+
+    zones.loadingSegments = List.copyOf(before.rules().keySet());
+    List<Member> failed =
+        zones.reportingMembers.stream().filter(member -> member.zone().equals("z0")).toList();
+    for (int second = 0; zones.getServingMembers().size() > 2 * memberCount / 3; second++) {
+      failed.stream()
+          .limit((long) (second + 1) * failuresPerSecond)
+          .forEach(zones.reportingMembers::remove);
+      zones.runSeconds(1);
+    }
+    zones.runSeconds(2);
+
+    Placement after = zones.getAssignment().serving();
+    for (String segment : before.rules().keySet()) {
+      SegmentPlacement earlier = before.locateSegment(segment, zones.getLayout(segment));
+      SegmentPlacement later = after.locateSegment(segment, zones.getLayout(segment));
+      for (int key = 0; key < 40_000; key += 97) {
+        assertThat(listHolders(earlier, key << 16, Math.max(2, earlier.getReplicaCount())))
+            .as("the holders of key %d of %s", key, segment)
+            .containsAll(listHolders(later, key << 16, later.getReplicaCount()));
+      }
+    }
+  }
+
+  private static List<Member> listHolders(SegmentPlacement placement, int id, int rankCount) {
+    return IntStream.range(0, rankCount)
+        .mapToObj(rank -> placement.getTopology().getMember(placement.getChoice(id, rank)))
+        .toList();
   }
 
   @Test
