@@ -930,10 +930,10 @@ components:
       type: object
       additionalProperties: {$ref: "#/components/schemas/VersionTag"}
     LoadCount:
-      type: [integer, "null"]
+      type: integer
       format: int64
-      minimum: 0
-      description: Null for a token that has neither `read` nor `write` on the segment.
+      minimum: -1
+      description: It is -1 for a token that has neither `read` nor `write` on the segment.
     Published:
       type: object
       additionalProperties: false

@@ -63,8 +63,8 @@ class SegmentVersion:
 
     segment: str
     version: int
-    cardinality: int | None
-    """None for a token that may only add to the segment."""
+    cardinality: int
+    """-1 for a token that may only add to the segment."""
     version_tag: str = field(default="", compare=False)
 
 
@@ -72,8 +72,8 @@ class SegmentVersion:
 class EventResult(SegmentVersion):
     """The version that took a batch of events."""
 
-    superseded_count: int | None = 0
-    """The number of those events that a greater time had already overruled, or None as above."""
+    superseded_count: int = 0
+    """The number of those events that a greater time had already overruled, or -1 as above."""
 
 
 @dataclass(frozen=True)

@@ -104,11 +104,11 @@ record SegmentRequest(
     return isNamedWriter ? "" : AccessToken.computeShortHash(head);
   }
 
-  /** Returns {@code count}, or null for a token that may only add, to which it reveals members. */
-  @Nullable Long discloseCount(long count) {
+  /** Returns {@code count}, or -1 for a token that may only add, to which it reveals members. */
+  long discloseCount(long count) {
     return principal.hasRight(Right.READ, segment) || principal.hasRight(Right.WRITE, segment)
         ? count
-        : null;
+        : -1;
   }
 
   /** Returns whether the request needs little memory while it waits. */

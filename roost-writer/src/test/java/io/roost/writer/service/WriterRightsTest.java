@@ -249,12 +249,12 @@ class WriterRightsTest {
               sendRequest("token-add", "PUT", "/v1/segments/t.a?mode=add&load_id=" + id, "" + id)
                   .join()
                   .body())
-          .contains("\"version\":" + version, "\"cardinality\":null");
+          .contains("\"version\":" + version, "\"cardinality\":-1");
       assertThat(
               sendRequest("token-add", "DELETE", "/v1/segments/t.a/loads/" + id, "").join().body())
-          .contains("\"cardinality\":null");
+          .contains("\"cardinality\":-1");
       assertThat(sendRequest("token-add", "POST", "/v1/segments/t.b/events", events).join().body())
-          .contains("\"version\":" + version, "\"cardinality\":null", "\"superseded_count\":null");
+          .contains("\"version\":" + version, "\"cardinality\":-1", "\"superseded_count\":-1");
     }
     assertThat(
             sendRequest("token-read-add", "PUT", "/v1/segments/t.a?mode=add&load_id=x", "8")
