@@ -71,6 +71,9 @@ log.dirs={tmp_path / "log"}
 num.partitions={PARTITION_COUNT}
 offsets.topic.replication.factor=1
 offsets.topic.num.partitions=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+transaction.state.log.num.partitions=1
 group.initial.rebalance.delay.ms=0
 """)
     java = [
@@ -148,6 +151,17 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
     )
     assert {message.value() for message in observer.consume(2, timeout=60)} == set(invalid)
 
+    # Each transaction has one event and one marker. The second is aborted.
+    transactional = Producer({"bootstrap.servers": broker, "transactional.id": "consent"})
+    transactional.init_transactions(60)
+    for id, end in ((11, transactional.commit_transaction), (12, transactional.abort_transaction)):
+        transactional.begin_transaction()
+        transactional.produce("consent", format_unsubscribe(id, timedelta()), partition=0)
+        assert transactional.flush(120) == 0
+        end(60)
+    wait_until(lambda: count_committed() == 100_007)
+    assert list_members(client, "opted-out") == sorted([*expected, 9, 11])
+
     # The topic deletes an event that the stopped consumer has not read.
     cluster.kill_service(third)
     producer.produce("consent", format_unsubscribe(10, timedelta()), partition=0)
@@ -156,7 +170,7 @@ def test_kafka_events_give_the_set_that_their_times_imply_through_kills(
     for deletion in admin.delete_records([TopicPartition("consent", 0, OFFSET_END)]).values():
         deletion.result(60)
     assert cluster.processes[start_consumer("4", cluster.settings["writers"])].wait(120) != 0
-    assert count_committed() == 100_003
+    assert count_committed() == 100_007
     observer.close()
 
 
@@ -217,15 +231,44 @@ def test_spark_writes_a_segment_and_filters_by_one_version(
 
 
 def test_a_repeated_spark_run_replaces_the_parts_of_a_failed_job(
-    client: roost.Client, spark: SparkSession, tmp_path: Path
+    client: roost.Client, spark: SparkSession, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     directory = str(tmp_path / "run-2027-01-10T00:00")
-    spark.range(3).write.parquet(directory)
-    Path(directory, "_SUCCESS").unlink()
+    write_parquet = DataFrameWriter.parquet
 
+    def fail_job(writer: DataFrameWriter, path: str) -> None:
+        write_parquet(writer, path)
+        raise OSError("the job failed")
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="the job failed"):
+        patch.setattr(DataFrameWriter, "parquet", fail_job)
+        RECIPES["write_segment"](spark.range(3, 9), "id", "retried", directory)
     RECIPES["write_segment"](spark.range(5), "id", "retried", directory)
 
     assert list_members(client, "retried") == list(range(5))
+
+
+def test_a_repeated_spark_run_leaves_the_parts_of_a_running_job(
+    client: roost.Client, spark: SparkSession, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    directory = str(tmp_path / "run")
+    write_parquet = DataFrameWriter.parquet
+
+    def fail_job(writer: DataFrameWriter, path: str) -> None:
+        write_parquet(writer, path)
+        next(Path(path).glob("*.parquet")).unlink()
+        raise OSError("the job failed")
+
+    def write_beside_repeat(writer: DataFrameWriter, path: str) -> None:
+        write_parquet(writer, path)
+        monkeypatch.setattr(DataFrameWriter, "parquet", fail_job)
+        with pytest.raises(OSError, match="the job failed"):
+            RECIPES["write_segment"](spark.range(8, numPartitions=4), "id", "beside", directory)
+
+    monkeypatch.setattr(DataFrameWriter, "parquet", write_beside_repeat)
+    RECIPES["write_segment"](spark.range(8, numPartitions=4), "id", "beside", directory)
+
+    assert list_members(client, "beside") == list(range(8))
 
 
 def test_a_spark_run_undoes_no_version_that_was_published_during_its_job(
