@@ -30,8 +30,9 @@ public final class CheckPart {
     this.lookups = lookups;
     selectedRows = new long[request.cells().getWordCount()];
     for (Lookup lookup : lookups) {
-      for (int i = 0; i < lookup.getRowCount(); i++) {
-        selectedRows[lookup.getRow(i) >>> 6] |= 1L << lookup.getRow(i);
+      for (int i = 0, row = 0; i < lookup.getRowCount(); i++) {
+        row = lookup.getRow(i, row);
+        selectedRows[row >>> 6] |= 1L << row;
       }
     }
     rowCountsBefore = new int[selectedRows.length + 1];
@@ -41,9 +42,10 @@ public final class CheckPart {
     ids = new int[rowCountsBefore[selectedRows.length]];
     cells = request.cells().delegateRows(selectedRows, ids.length);
     for (Lookup lookup : lookups) {
-      for (int i = 0; i < lookup.getRowCount(); i++) {
-        int partRow = getPartRow(lookup.getRow(i));
-        ids[partRow] = request.ids()[lookup.getRow(i)];
+      for (int i = 0, row = 0; i < lookup.getRowCount(); i++) {
+        row = lookup.getRow(i, row);
+        int partRow = getPartRow(row);
+        ids[partRow] = request.ids()[row];
         cells.setMissing(lookup.segmentIndex, partRow);
       }
     }
@@ -70,8 +72,9 @@ public final class CheckPart {
   /** Returns whether {@code predicate} accepts every cell that the peer must determine. */
   public boolean allMatch(CellPredicate predicate) {
     for (Lookup lookup : lookups) {
-      for (int i = 0; i < lookup.getRowCount(); i++) {
-        if (!predicate.test(lookup.segmentIndex, request.ids()[lookup.getRow(i)])) {
+      for (int i = 0, row = 0; i < lookup.getRowCount(); i++) {
+        row = lookup.getRow(i, row);
+        if (!predicate.test(lookup.segmentIndex, request.ids()[row])) {
           return false;
         }
       }
@@ -89,9 +92,10 @@ public final class CheckPart {
   void applyReply(long[] replyCells) {
     var reply = new OperandCells(request.getOperandCount(), ids.length, replyCells);
     for (Lookup lookup : lookups) {
-      for (int i = 0; i < lookup.getRowCount(); i++) {
-        byte value = reply.getCell(lookup.segmentIndex, getPartRow(lookup.getRow(i)));
-        request.cells().setCell(lookup.segmentIndex, lookup.getRow(i), value);
+      for (int i = 0, row = 0; i < lookup.getRowCount(); i++) {
+        row = lookup.getRow(i, row);
+        byte value = reply.getCell(lookup.segmentIndex, getPartRow(row));
+        request.cells().setCell(lookup.segmentIndex, row, value);
       }
     }
   }

@@ -119,8 +119,9 @@ final class MissLoader {
     for (Lookup lookup : lookups) {
       SegmentVersion version = request.versions().getVersion(lookup.segmentIndex);
       int maxStoreReadCount = storeReadCount + getPageCount(version);
-      for (int i = 0, previousKey = -1; i < lookup.getRowCount(); i++) {
-        int id = request.ids()[lookup.getRow(i)];
+      for (int i = 0, row = 0, previousKey = -1; i < lookup.getRowCount(); i++) {
+        row = lookup.getRow(i, row);
+        int id = request.ids()[row];
         ReadCost cost = id >>> 16 == previousKey ? ReadCost.NONE : cache.getReadCost(version, id);
         storeReadCount += cost == ReadCost.STORE && storeReadCount < maxStoreReadCount ? 1 : 0;
         diskReadCount += cost == ReadCost.DISK ? 1 : 0;
@@ -133,10 +134,9 @@ final class MissLoader {
         new Price(heapBytes, 0, storeReadCount, diskReadCount, request.isContinuation()));
   }
 
-  /** Answers the ids of {@code lookup}, in the order of its rows, which it sorts first. */
+  /** Answers the ids of {@code lookup}, whose rows must be sorted, in that order. */
   CompletableFuture<boolean[]> loadIds(CheckRequest request, Lookup lookup) {
     SegmentVersion version = request.versions().getVersion(lookup.segmentIndex);
-    lookup.sortRows(request.ids());
     int[] ids = lookup.selectIds(request.ids());
     RoostException refusal = findOutageRefusal(version, ids);
     if (refusal != null) {

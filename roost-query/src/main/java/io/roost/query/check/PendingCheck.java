@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
  * A probed check that waits for peers or the store.
  *
  * <p>Every missing cell that can still affect its row is required: it is loaded or requested from a
- * replica, all in parallel and with one request to each peer. The check is admitted once, before
- * any request, so a refusal wastes none. It completes as soon as no cell is required, even with
- * requests in flight, and its cells then stop changing. It fails only if a failed request leaves a
- * required cell. Its reservation lasts until the last request has ended.
+ * replica, in parallel and with one request to each peer, unless the batch is very wide. The check
+ * is admitted once, before any request, so a refusal wastes none. It completes as soon as no cell
+ * is required, even with requests in flight, and its cells then stop changing. It fails only if a
+ * failed request leaves a required cell. Its reservation lasts until the last request has ended.
  *
  * <p>All state is confined to tasks that {@link #runSerially} runs one at a time, on whichever
  * thread delivered an event. No thread waits for another, and futures that are already complete do
@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingCheck<T> {
   /** Bounds the buffers of one wide batch's peer requests: no further one starts beyond this. */
   private static final int MAX_FORWARDED_ID_COUNT = 1 << 18;
+
+  /** Bounds the heap of its loads, 7 bytes an id, likewise. */
+  private static final int MAX_LOADING_ID_COUNT = 1 << 17;
 
   /** A larger part would approach the limit of a frame, and is sent one segment at a time. */
   private static final int MAX_PART_CELL_COUNT = 1 << 19;
@@ -108,6 +111,8 @@ final class PendingCheck<T> {
   private long heapBytes;
   private int pendingCount;
   private int forwardedIdCount;
+  private int loadingIdCount;
+  private int nextLoadIndex;
   private @Nullable Reservation reservation;
   private @Nullable RoostException failure;
 
@@ -252,9 +257,20 @@ final class PendingCheck<T> {
       lookupsByPeer.forEach(this::addPeerRequests);
       startPeerRequests();
     }
-    for (Lookup lookup : localLookups) {
+    startLoads();
+  }
+
+  private void startLoads() {
+    while (nextLoadIndex < localLookups.size() && loadingIdCount < MAX_LOADING_ID_COUNT) {
+      Lookup lookup = localLookups.get(nextLoadIndex++).sortRows(request.ids());
+      loadingIdCount += lookup.getRowCount();
       registerAnswerCallback(
-          engine.misses.loadIds(request, lookup), answers -> lookup.setCells(cells, answers));
+          engine.misses.loadIds(request, lookup),
+          answers -> {
+            lookup.setCells(cells, answers);
+            loadingIdCount -= lookup.getRowCount();
+            startLoads();
+          });
     }
   }
 

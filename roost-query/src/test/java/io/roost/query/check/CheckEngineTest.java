@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -125,11 +126,13 @@ class CheckEngineTest {
   private final Map<String, Peer> peerBySegment = new ConcurrentHashMap<>();
   private volatile CompletableFuture<Boolean> storeAvailability =
       CompletableFuture.completedFuture(true);
+  private final Set<String> requestedKeys = ConcurrentHashMap.newKeySet();
   private final FetchScheduler fetcher =
       new FetchScheduler(
           new InterceptingObjectStore(fixture.store) {
             @Override
             protected <T> T intercept(Operation operation, String key, Supplier<T> request) {
+              requestedKeys.add(key);
               storeAvailability.join();
               return request.get();
             }
@@ -244,6 +247,38 @@ class CheckEngineTest {
         RoaringBitmap.bitmapOf(
             IntStream.range(0, Expression.MAX_OPERANDS).map(i -> 3 * i).toArray());
     assertThat(checkIds(text, ids)).isEqualTo(testIds(expected, ids));
+  }
+
+  /** A failed load starts no further one, so the keys are those that were loaded at once. */
+  @Test
+  void aWideBatchLimitsTheIdsThatItLoadsAtOnce() {
+    List<String> segments = IntStream.range(0, 40).mapToObj(i -> "s" + i).toList();
+    segments.forEach(segment -> fixture.publishIds(segment, 1));
+    fixture.resolver.pollCatalog();
+    storeAvailability =
+        CompletableFuture.failedFuture(new IllegalStateException("the store is broken"));
+
+    int[] ids = IntStream.range(0, 10_000).toArray();
+    assertThat(engine.check(batchContext, engine.prepare(String.join(" OR ", segments)), ids))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableOfType(ExecutionException.class);
+    assertThat(requestedKeys).hasSize(14);
+  }
+
+  @Test
+  void aLookupOfTheLargestBatchTakesAboutOneBitForEachId() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var lookup = new Lookup(0);
+    long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
+    for (int row = 0; row < 10_000; row++) {
+      lookup.addRow(row);
+    }
+    // This includes the arrays that it has outgrown.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBefore).isLessThan(10_000);
+
+    int[] ids = IntStream.range(0, 10_000).map(row -> 9999 - row).toArray();
+    assertThat(lookup.selectIds(ids)).isEqualTo(ids);
+    assertThat(lookup.sortRows(ids).selectIds(ids)).isEqualTo(IntStream.range(0, 10_000).toArray());
   }
 
   @Test
