@@ -250,6 +250,7 @@ public final class ReaderServer implements AutoCloseable {
             VirtualThreads::startThread);
     resolver.confirmStoreWith(
         () -> StorageEnvironment.joinFuture(confirmer.confirmPosition(confirmer.markPosition())));
+    resolver.allowOffHeapBytes(memory.getCatalogOffHeapBytes());
     resolver.deferSwitches(fleet::isHot);
     deriver.setListener(resolver::reportPreparedVersion);
     resolver.limitPointerReads(fetcher::tryAcquirePointerRead);
@@ -322,7 +323,9 @@ public final class ReaderServer implements AutoCloseable {
                     disk.getStatistics(),
                     deriver.getDerivedBytes(),
                     scans.getStatistics(),
-                    listener.getConnectionCount()));
+                    listener.getConnectionCount(),
+                    admission.getRootBudget().getUsedBytes(),
+                    listener.getRetainedBytes()));
     resolver.start();
     scheduleTask(
         "roost-retention",

@@ -83,7 +83,7 @@ class WaitingRequestTest {
   void openConnectionsShrinkTheBudgetsOfAFullHeap() throws Exception {
     ReaderSettings usual = ReaderFleet.createSettings(new ConnectionOptions("", null), null);
     // The budgets of this heap exceed it by 10 MiB, which the scans' cover.
-    MemoryPlan memory = MemoryPlan.create(512 * MIB, 60 * MIB, 12 * MIB, 16 * MIB);
+    MemoryPlan memory = MemoryPlan.create(512 * MIB, 72 * MIB, 12 * MIB, 16 * MIB);
     ReaderServer reader =
         fleet.startReader(
             new ReaderSettings(

@@ -15,8 +15,11 @@ import java.util.function.LongSupplier;
  * #updateLimits}. See journal/decisions/heap-budget.md.
  */
 public final class HeapBudget {
-  /** The collector needs the rest, to copy objects and for the allocations during its cycles. */
-  private static final double MAX_LIVE_SHARE = 0.85;
+  /**
+   * Shenandoah keeps 8% for copying and waste, and runs without a break while under 20% are free.
+   * The elastic budgets are never all full, which covers the difference.
+   */
+  private static final double MAX_LIVE_SHARE = 0.75;
 
   /** The objects of an idle reader with an empty catalog. */
   private static final long RUNTIME_BYTES = 11 << 20;

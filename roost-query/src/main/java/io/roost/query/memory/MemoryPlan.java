@@ -119,6 +119,11 @@ public record MemoryPlan(
         limitBytes, heapBytes, runtimeBytes, networkBytes, tlsHeapBytes, byteCount, cacheBytes);
   }
 
+  /** Returns the memory that a large catalog may take from the cache. */
+  public long getCatalogOffHeapBytes() {
+    return (limitBytes - heapBytes - runtimeBytes - networkBytes - tlsHeapBytes - fetchBytes) / 3;
+  }
+
   /** Returns the share of the heap for prepared expressions and for checks that wait. */
   public long getCheckHeapBytes() {
     return heapBytes / 6;

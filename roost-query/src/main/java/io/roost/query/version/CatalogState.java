@@ -354,6 +354,10 @@ final class CatalogState {
     return page;
   }
 
+  synchronized void allowOffHeapBytes(long maxBytes) {
+    known.allowOffHeapBytes(maxBytes);
+  }
+
   synchronized long getHeapBytes() {
     return known.getHeapBytes();
   }

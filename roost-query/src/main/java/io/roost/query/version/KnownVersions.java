@@ -31,6 +31,9 @@ final class KnownVersions {
   /** Divides the table's budget into the additional one of {@link #ancestors}. */
   private static final int ANCESTOR_BUDGET_DIVISOR = 16;
 
+  /** Divides the table's budget into the part that stays on the heap, and so costs no cache. */
+  private static final int HEAP_ROWS_DIVISOR = 4;
+
   final AncestorCache ancestors;
 
   private final long maxTableBytes;
@@ -212,6 +215,11 @@ final class KnownVersions {
                 && (lastName == null || name.compareTo(lastName) <= 0));
   }
 
+  /** Lets a full table have up to {@code maxBytes} outside the heap. */
+  void allowOffHeapBytes(long maxBytes) {
+    table.limitHeapRows(Math.max(maxTableBytes / HEAP_ROWS_DIVISOR, maxTableBytes - maxBytes));
+  }
+
   long getHeapBytes() {
     return table.getHeapBytes() + ancestors.getHeapBytes();
   }
@@ -230,7 +238,7 @@ final class KnownVersions {
       var replaced = new TaggedVersion(previous.version(), previous.getTag());
       ancestors.add(entry.segment(), replaced, previous.version(), true);
     }
-    if (previous.version() != 0 || (!isTableIncomplete && table.getHeapBytes() < maxTableBytes)) {
+    if (previous.version() != 0 || (!isTableIncomplete && table.getSizeBytes() < maxTableBytes)) {
       table.putEntry(entry);
     } else if (!isTableIncomplete) {
       LOGGER.error("Further segments need pointer reads: {}", describeFullTable());

@@ -24,13 +24,13 @@ final class RowCodec {
 
   /** Visits the rows of a block in name order. */
   static final class Cursor {
-    private final byte[] block;
+    private final ByteBuffer block;
     private int startOffset;
     private int fieldsOffset;
     private int endOffset;
     private boolean isAtTarget;
 
-    Cursor(byte[] block) {
+    Cursor(ByteBuffer block) {
       this.block = block;
     }
 
@@ -40,8 +40,8 @@ final class RowCodec {
       if (!hasRow()) {
         return false;
       }
-      fieldsOffset = startOffset + HEADER_LENGTH + Byte.toUnsignedInt(block[startOffset + 1]);
-      endOffset = fieldsOffset + block[startOffset + 2];
+      fieldsOffset = startOffset + HEADER_LENGTH + Byte.toUnsignedInt(block.get(startOffset + 1));
+      endOffset = fieldsOffset + block.get(startOffset + 2);
       return true;
     }
 
@@ -60,13 +60,13 @@ final class RowCodec {
         int index = sharedLength;
         int offset = startOffset + HEADER_LENGTH;
         for (; offset < fieldsOffset && index < target.length(); offset++, index++) {
-          if (block[offset] != target.charAt(index)) {
+          if (block.get(offset) != target.charAt(index)) {
             break;
           }
         }
         isAtTarget = offset == fieldsOffset && index == target.length();
         if (index == target.length()
-            || (offset < fieldsOffset && block[offset] > target.charAt(index))) {
+            || (offset < fieldsOffset && block.get(offset) > target.charAt(index))) {
           break;
         }
         sharedLength = index;
@@ -75,7 +75,7 @@ final class RowCodec {
     }
 
     boolean hasRow() {
-      return startOffset < block.length;
+      return startOffset < block.limit();
     }
 
     /** Returns whether {@link #seekRow} has found a row with the name of its target. */
@@ -86,21 +86,22 @@ final class RowCodec {
     /** Returns the row's name, given that of the row before or the target of {@link #seekRow}. */
     String readName(String previousName) {
       int suffixOffset = startOffset + HEADER_LENGTH;
-      return previousName.substring(0, getSharedLength())
-          + new String(block, suffixOffset, fieldsOffset - suffixOffset, US_ASCII);
+      byte[] suffix = new byte[fieldsOffset - suffixOffset];
+      block.get(suffixOffset, suffix);
+      return previousName.substring(0, getSharedLength()) + new String(suffix, US_ASCII);
     }
 
     private int getSharedLength() {
-      return Byte.toUnsignedInt(block[startOffset]);
+      return Byte.toUnsignedInt(block.get(startOffset));
     }
 
     int getMarks() {
-      return block[startOffset + MARKS_OFFSET];
+      return block.get(startOffset + MARKS_OFFSET);
     }
 
     /** Changes the block in place. */
     void setMarks(int marks) {
-      block[startOffset + MARKS_OFFSET] = (byte) marks;
+      block.put(startOffset + MARKS_OFFSET, (byte) marks);
     }
 
     int getStartOffset() {
@@ -113,7 +114,7 @@ final class RowCodec {
 
     /** Decodes the row, whose name the caller knows to be {@code segment}. */
     CatalogEntry readEntry(String segment) {
-      ByteBuffer fields = ByteBuffer.wrap(block, fieldsOffset, endOffset - fieldsOffset);
+      ByteBuffer fields = block.slice(fieldsOffset, endOffset - fieldsOffset);
       long version = readVarint(fields);
       if (!fields.hasRemaining()) {
         return new CatalogEntry(segment, version, null, 0);

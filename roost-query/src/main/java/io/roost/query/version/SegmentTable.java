@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot arrives in name order, so rows that follow all others collect in a buffer. They
  * join the last block when the buffer is full or a row is read.
  *
+ * <p>Blocks beyond {@link #limitHeapRows} lie outside the heap, where the memory monitor takes
+ * their space from the cache. See journal/decisions/heap-budget.md.
+ *
  * <p>A row is confirmed if the catalog, as last followed, holds exactly its entry.
  */
 final class SegmentTable {
@@ -33,28 +36,50 @@ final class SegmentTable {
   /** The heap of a block's map entry, key and array header. */
   private static final int BLOCK_OVERHEAD_BYTES = 96;
 
+  /** The heap of a block's buffer object, and of a direct buffer with its cleaner. */
+  private static final int HEAP_BUFFER_BYTES = 48;
+
+  private static final int DIRECT_BUFFER_BYTES = 136;
+
+  /** Only a collection frees a direct buffer, so a block keeps its buffer within this step. */
+  private static final int DIRECT_CAPACITY_STEP = 128;
+
   private static final int UNCONFIRMED_MARK = 1;
 
   /** The running reload has not confirmed the row yet. */
   private static final int RELOAD_MARK = 2;
 
   /** Blocks by the lowest name that they may hold. */
-  private final NavigableMap<String, byte[]> blocks = new TreeMap<>(Map.of("", new byte[0]));
+  private final NavigableMap<String, ByteBuffer> blocks =
+      new TreeMap<>(Map.of("", ByteBuffer.allocate(0)));
 
   private final ByteBuffer output = ByteBuffer.allocate(2 * MAX_BLOCK_LENGTH);
   private final ByteBuffer appendedRows = ByteBuffer.allocate(MAX_BLOCK_LENGTH);
   private String greatestName = "";
   private int liveSegmentCount;
   private int unconfirmedCount;
-  private long heapBytes;
+  private long sizeBytes;
+  private long directRowBytes;
+  private long bufferObjectBytes;
+  private long maxHeapRowBytes = Long.MAX_VALUE;
+
+  /** Stores later blocks outside the heap once those on it take {@code maxBytes}. */
+  void limitHeapRows(long maxBytes) {
+    maxHeapRowBytes = maxBytes;
+  }
 
   /** Returns the number of segments that are not deleted. */
   int getLiveSegmentCount() {
     return liveSegmentCount;
   }
 
+  /** Returns the bytes of the rows and of the blocks' keys, on and outside the heap. */
+  long getSizeBytes() {
+    return sizeBytes + appendedRows.position();
+  }
+
   long getHeapBytes() {
-    return heapBytes + appendedRows.position();
+    return getSizeBytes() - directRowBytes + bufferObjectBytes;
   }
 
   /** Returns the entry of {@code segment}, which has version 0 if the name is unknown. */
@@ -94,11 +119,11 @@ final class SegmentTable {
       appendRow(entry);
       return;
     }
-    Map.Entry<String, byte[]> floor = findBlock(entry.segment());
-    byte[] block = floor.getValue();
+    Map.Entry<String, ByteBuffer> floor = findBlock(entry.segment());
+    ByteBuffer block = floor.getValue();
     var cursor = new RowCodec.Cursor(block);
     int sharedLength = cursor.seekRow(name);
-    output.clear().put(block, 0, cursor.getStartOffset());
+    output.clear().put(block.slice(0, cursor.getStartOffset()));
     RowCodec.writeRow(output, entry, 0, sharedLength);
     liveSegmentCount += entry.data() == null ? 0 : 1;
     if (cursor.isAtTarget()) {
@@ -127,10 +152,10 @@ final class SegmentTable {
 
   private void flushAppendedRows() {
     if (appendedRows.position() > 0) {
-      Map.Entry<String, byte[]> last = requireNonNull(blocks.lastEntry());
-      byte[] block =
-          Arrays.copyOf(last.getValue(), last.getValue().length + appendedRows.position());
-      appendedRows.get(0, block, last.getValue().length, appendedRows.position()).clear();
+      Map.Entry<String, ByteBuffer> last = requireNonNull(blocks.lastEntry());
+      output.clear().put(last.getValue().slice());
+      ByteBuffer block = finishBlock(appendedRows.flip(), 0);
+      appendedRows.clear();
       putBlock(last.getKey(), block);
     }
   }
@@ -144,7 +169,7 @@ final class SegmentTable {
   List<SegmentVersion> listSegments(String prefix, String startAfter, int limit) {
     String start = startAfter.compareTo(prefix) < 0 ? prefix : startAfter + '\0';
     List<SegmentVersion> page = new ArrayList<>();
-    for (byte[] block : blocks.tailMap(findBlock(start).getKey()).values()) {
+    for (ByteBuffer block : blocks.tailMap(findBlock(start).getKey()).values()) {
       String name = "";
       for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
         name = cursor.readName(name);
@@ -174,7 +199,7 @@ final class SegmentTable {
 
   private void updateAllMarks(IntUnaryOperator change) {
     flushAppendedRows();
-    for (byte[] block : blocks.values()) {
+    for (ByteBuffer block : blocks.values()) {
       for (var cursor = new RowCodec.Cursor(block); cursor.advanceRow(); ) {
         updateMarks(cursor, change.applyAsInt(cursor.getMarks()));
       }
@@ -186,35 +211,60 @@ final class SegmentTable {
     row.setMarks(marks);
   }
 
-  private Map.Entry<String, byte[]> findBlock(String segment) {
+  private Map.Entry<String, ByteBuffer> findBlock(String segment) {
     flushAppendedRows();
     return requireNonNull(blocks.floorEntry(segment));
   }
 
   /** Returns the content of {@code output}, followed by {@code block} from {@code tailOffset}. */
-  private byte[] finishBlock(byte[] block, int tailOffset) {
-    byte[] finished = new byte[output.position() + block.length - tailOffset];
-    output.put(block, tailOffset, block.length - tailOffset).get(0, finished);
-    return finished;
+  private ByteBuffer finishBlock(ByteBuffer block, int tailOffset) {
+    return copyToHeap(output.put(block.slice(tailOffset, block.limit() - tailOffset)).flip());
   }
 
-  private void putBlock(String lowestName, byte[] block) {
-    if (block.length <= MAX_BLOCK_LENGTH) {
-      byte[] replaced = blocks.put(lowestName, block);
-      heapBytes +=
-          block.length
-              + (replaced == null ? BLOCK_OVERHEAD_BYTES + lowestName.length() : -replaced.length);
+  private static ByteBuffer copyToHeap(ByteBuffer rows) {
+    return ByteBuffer.allocate(rows.remaining()).put(rows).flip();
+  }
+
+  private void putBlock(String lowestName, ByteBuffer block) {
+    if (block.limit() <= MAX_BLOCK_LENGTH) {
+      storeBlock(lowestName, block);
       return;
     }
     var cursor = new RowCodec.Cursor(block);
     String name = "";
-    while (cursor.getStartOffset() < block.length / 2) {
+    while (cursor.getStartOffset() < block.limit() / 2) {
       cursor.advanceRow();
       name = cursor.readName(name);
     }
     CatalogEntry middle = cursor.readEntry(name);
     RowCodec.writeRow(output.clear(), middle, cursor.getMarks(), 0);
     putBlock(middle.segment(), finishBlock(block, cursor.getEndOffset()));
-    putBlock(lowestName, Arrays.copyOf(block, cursor.getStartOffset()));
+    putBlock(lowestName, copyToHeap(block.slice(0, cursor.getStartOffset())));
+  }
+
+  /** The last block stays on the heap, because each append replaces it. */
+  private void storeBlock(String lowestName, ByteBuffer rows) {
+    ByteBuffer replaced = blocks.get(lowestName);
+    if (replaced == null) {
+      sizeBytes += BLOCK_OVERHEAD_BYTES + lowestName.length();
+    } else {
+      countBlock(replaced, -1);
+    }
+    ByteBuffer block = rows;
+    if (sizeBytes - directRowBytes >= maxHeapRowBytes && blocks.higherKey(lowestName) != null) {
+      int capacity = Math.ceilDiv(rows.limit(), DIRECT_CAPACITY_STEP) * DIRECT_CAPACITY_STEP;
+      boolean isReusable =
+          replaced != null && replaced.isDirect() && replaced.capacity() == capacity;
+      block = isReusable ? requireNonNull(replaced).clear() : ByteBuffer.allocateDirect(capacity);
+      block.put(rows).flip();
+    }
+    blocks.put(lowestName, block);
+    countBlock(block, 1);
+  }
+
+  private void countBlock(ByteBuffer block, long sign) {
+    sizeBytes += sign * block.limit();
+    directRowBytes += block.isDirect() ? sign * block.limit() : 0;
+    bufferObjectBytes += sign * (block.isDirect() ? DIRECT_BUFFER_BYTES : HEAP_BUFFER_BYTES);
   }
 }

@@ -273,6 +273,13 @@ public final class VersionResolver implements AutoCloseable {
     state.setCollectedVersions(Set.copyOf(versions));
   }
 
+  /**
+   * Lets a large catalog keep up to {@code maxBytes} outside the heap. Call it before the start.
+   */
+  public void allowOffHeapBytes(long maxBytes) {
+    state.allowOffHeapBytes(maxBytes);
+  }
+
   /** Returns the heap that the catalog occupies. */
   public long getHeapBytes() {
     return state.getHeapBytes();

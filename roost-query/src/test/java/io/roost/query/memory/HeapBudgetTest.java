@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class HeapBudgetTest {
   private static final long MIB = 1 << 20;
 
-  /** A heap of 100 MiB leaves 74 MiB for budgets. */
+  /** A heap of 100 MiB leaves 64 MiB for budgets. */
   @Test
   void shrinksBudgetsInOrderAndRestoresThem() {
     var heap = new HeapBudget(100 * MIB);
@@ -19,7 +19,7 @@ class HeapBudgetTest {
     heap.addElasticBudget(20 * MIB, 0.5, share -> shares[0] = share);
     heap.addElasticBudget(40 * MIB, 0.25, share -> shares[1] = share);
 
-    double[][] rows = {{14, 1, 1}, {19, 0.75, 1}, {44, 0.5, 0.5}, {70, 0.5, 0.25}, {0, 1, 1}};
+    double[][] rows = {{4, 1, 1}, {9, 0.75, 1}, {34, 0.5, 0.5}, {60, 0.5, 0.25}, {0, 1, 1}};
     for (double[] row : rows) {
       fixedBytes.set((long) (row[0] * MIB));
       heap.updateLimits();

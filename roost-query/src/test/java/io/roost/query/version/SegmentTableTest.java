@@ -20,7 +20,7 @@ class SegmentTableTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void agreesWithASortedMap(long seed) {
     Random random = new Random(seed);
-    SegmentTable table = new SegmentTable();
+    SegmentTable table = createTable(seed);
     TreeMap<String, CatalogEntry> expected = new TreeMap<>();
     for (int i = 0; i < 2000; i++) {
       CatalogEntry entry = createEntry(random);
@@ -50,7 +50,7 @@ class SegmentTableTest {
   @ValueSource(longs = {1, 2, 3})
   void keepsConfirmationsAcrossInsertionsAndAReload(long seed) {
     Random random = new Random(seed);
-    SegmentTable table = new SegmentTable();
+    SegmentTable table = createTable(seed);
     Map<String, Boolean> isUnconfirmed = new TreeMap<>();
     for (int round = 0; round < 2; round++) {
       table.beginReload();
@@ -76,7 +76,7 @@ class SegmentTableTest {
     Stream.generate(() -> createEntry(random))
         .limit(4000)
         .forEach(entry -> snapshot.put(entry.segment(), entry));
-    SegmentTable table = new SegmentTable();
+    SegmentTable table = createTable(seed);
     List<SegmentVersion> live = new ArrayList<>();
     for (CatalogEntry entry : snapshot.values()) {
       assertThat(table.getEntry(entry.segment()).version()).isZero();
@@ -95,6 +95,15 @@ class SegmentTableTest {
       }
     }
     snapshot.forEach((name, entry) -> assertThat(table.getEntry(name)).isEqualTo(entry));
+  }
+
+  /** An odd {@code seed} gives a table with most blocks outside the heap. */
+  private static SegmentTable createTable(long seed) {
+    var table = new SegmentTable();
+    if (seed % 2 == 1) {
+      table.limitHeapRows(10_000);
+    }
+    return table;
   }
 
   private static String createName(Random random) {

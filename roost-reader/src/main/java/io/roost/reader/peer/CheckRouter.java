@@ -1,5 +1,7 @@
 package io.roost.reader.peer;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.roost.client.rpc.Endpoint;
 import io.roost.client.rpc.HedgedCall.Fallback;
 import io.roost.client.rpc.ReplicaSelector;
@@ -50,7 +52,7 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
     private final SegmentPlacement segment;
     private final ReplicaSelector selector;
     private final Set<Peer> chosenPeers;
-    private final Map<Integer, Optional<Peer>> peerByPartition = HashMap.newHashMap(1);
+    private final IntObjectMap<Optional<Peer>> peerByPartition = new IntObjectHashMap<>(2);
 
     Route(CheckRouter router, SegmentVersion version, Set<Peer> chosenPeers) {
       this.router = router;
@@ -68,8 +70,8 @@ record CheckRouter(Peers peers, List<Endpoint> failedEndpoints) implements PeerR
 
     @Override
     public @Nullable Peer findPeer(int id) {
-      // The low bits of all last keys are ones, which a HashMap would put into one bin.
-      Integer hash = Integer.reverse(getPartition(id));
+      // The low bits of all last keys are ones, so they would collide.
+      int hash = Integer.reverse(getPartition(id)) >>> 16;
       Optional<Peer> peer = peerByPartition.get(hash);
       if (peer == null) {
         peer = Optional.ofNullable(choosePeer(getPartition(id) << 16));

@@ -102,6 +102,14 @@ final class MetricsPage {
     addGauge("roost_scans_reserved_bytes", "Memory that scans hold", scans.reservedBytes());
     addCounter("roost_scans_refused", "Scans refused as overloaded", scans.refusedCount());
     addGauge("roost_connections", "Open inbound connections", statistics.connectionCount());
+    addGauge(
+        "roost_connection_buffer_bytes",
+        "Partial requests and unsent replies",
+        statistics.connectionBufferBytes());
+    addGauge(
+        "roost_admitted_bytes",
+        "Reservations in all budgets of requests",
+        statistics.admittedBytes());
   }
 
   private void addMemoryStatistics(MemoryStatistics memory) {

@@ -21,4 +21,6 @@ public record ReaderStatistics(
     @Nullable DiskStatistics disk,
     long derivedBytes,
     ScanStatistics scans,
-    int connectionCount) {}
+    int connectionCount,
+    long admittedBytes,
+    long connectionBufferBytes) {}
