@@ -4,6 +4,7 @@ import io.roost.cli.options.DurationConverter;
 import io.roost.faults.check.Report;
 import io.roost.faults.check.TraceChecker;
 import io.roost.faults.run.FaultRun;
+import io.roost.faults.run.StressRun;
 import io.roost.faults.trace.Trace;
 import io.roost.protocol.Arguments;
 import java.io.IOException;
@@ -22,7 +23,7 @@ final class FaultTestCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "mixed (default), writes, outage, lossy or fleet.")
+      description = "mixed (default), writes, outage, lossy, fleet or stress.")
   private FaultRun.Scenario scenario = FaultRun.Scenario.MIXED;
 
   @Option(
@@ -75,22 +76,25 @@ final class FaultTestCommand implements Callable<Integer> {
     if (traceDirectory != null && !Files.isDirectory(traceDirectory)) {
       throw Arguments.createError("--check must name a directory, got " + traceDirectory);
     }
-    Trace trace = traceDirectory == null ? recordTrace() : new Trace(traceDirectory);
-    Report report = TraceChecker.checkTrace(trace);
+    Trace trace = new Trace(traceDirectory == null ? selectOutputDirectory() : traceDirectory);
+    Report report = traceDirectory == null ? runScenario(trace) : TraceChecker.checkTrace(trace);
     System.out.print(report.formatText());
     Files.writeString(trace.directory().resolve("report.txt"), report.formatText());
     return report.getViolatedPromises().isEmpty() ? 0 : 1;
   }
 
-  private Trace recordTrace() throws IOException, InterruptedException {
+  private Path selectOutputDirectory() throws IOException {
     Arguments.checkRange("--rate", checksPerSecond, 100, 1_000_000);
     Arguments.checkRange("--duration in seconds", duration.toSeconds(), 1, 86_400);
     if (outputDirectory != null && Files.exists(outputDirectory)) {
       throw Arguments.createError("--output-directory already exists: " + outputDirectory);
     }
-    var trace =
-        new Trace(
-            outputDirectory == null ? Files.createTempDirectory("roost-faults-") : outputDirectory);
+    return outputDirectory == null
+        ? Files.createTempDirectory("roost-faults-")
+        : Files.createDirectories(outputDirectory);
+  }
+
+  private Report runScenario(Trace trace) throws IOException, InterruptedException {
     var settings =
         new FaultRun.Settings(scenario, seed, duration, checksPerSecond, usesTls, python);
     System.err.println("Recording " + settings + " in " + trace.directory());
@@ -99,7 +103,10 @@ final class FaultTestCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+    if (scenario == FaultRun.Scenario.STRESS) {
+      return new StressRun(settings).runScenario(trace.directory());
+    }
     FaultRun.recordTrace(settings, trace);
-    return trace;
+    return TraceChecker.checkTrace(trace);
   }
 }

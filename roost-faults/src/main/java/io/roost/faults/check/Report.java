@@ -17,11 +17,11 @@ public final class Report {
   private final Map<String, Long> countsByRule = new TreeMap<>();
   private final Set<Promise> violatedPromises = EnumSet.noneOf(Promise.class);
 
-  void addMeasurement(String label, Object value) {
+  public synchronized void addMeasurement(String label, Object value) {
     measurements.add(label + ": " + value);
   }
 
-  void addViolation(Promise promise, String rule, Object evidence) {
+  public synchronized void addViolation(Promise promise, String rule, Object evidence) {
     violatedPromises.add(promise);
     String label = promise + " " + rule;
     if (countsByRule.merge(label, 1L, Long::sum) <= MAX_EXAMPLES_PER_RULE) {

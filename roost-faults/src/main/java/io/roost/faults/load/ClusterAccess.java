@@ -34,11 +34,15 @@ public final class ClusterAccess {
   }
 
   public static RoostClientBuilder configureClient(List<ManagedProcess> readers) {
+    return configureClientOfUris(readers.stream().map(ManagedProcess::getUri).toList());
+  }
+
+  static RoostClientBuilder configureClientOfUris(List<URI> readers) {
     RoostClientBuilder builder =
-        RoostClient.builder(readers.stream().map(ManagedProcess::getAddress).toList())
+        RoostClient.builder(readers.stream().map(URI::getAuthority).toList())
             .setThreadCount(1)
             .setToken(READ_TOKEN);
-    return usesTls(readers.getFirst().getUri()) ? builder.enableTls(null) : builder;
+    return usesTls(readers.getFirst()) ? builder.enableTls(null) : builder;
   }
 
   private static boolean usesTls(URI service) {

@@ -1,6 +1,7 @@
 package io.roost.faults.model;
 
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** An expression's shape: its text, with a digit for each operand, and its bitwise meaning. */
 public enum Formula {
@@ -13,8 +14,8 @@ public enum Formula {
   AUDIENCE(3, "0 AND 1 EXCLUDING 2"),
   PRECEDENCE(4, "0 OR 1 XOR 2 AND 3"),
   NESTED(4, "(0 OR 1) EXCLUDING 2 EXCLUDING 3"),
-  /** No operand can be skipped. */
-  PARITY(4, "0 XOR 1 XOR 2 XOR 3");
+  /** No operand can be skipped. Outside a trace, it may have any number of them. */
+  PARITY(4, "");
 
   private final int operandCount;
   private final String template;
@@ -38,11 +39,20 @@ public enum Formula {
       case AUDIENCE -> words[0] & words[1] & ~words[2];
       case PRECEDENCE -> words[0] | (words[1] ^ (words[2] & words[3]));
       case NESTED -> (words[0] | words[1]) & ~words[2] & ~words[3];
-      case PARITY -> words[0] ^ words[1] ^ words[2] ^ words[3];
+      case PARITY -> {
+        long parity = 0;
+        for (long word : words) {
+          parity ^= word;
+        }
+        yield parity;
+      }
     };
   }
 
   String formatExpression(List<Operand> operands) {
+    if (this == PARITY) {
+      return operands.stream().map(Operand::formatReference).collect(Collectors.joining(" XOR "));
+    }
     var text = new StringBuilder(64);
     for (int index = 0; index < template.length(); index++) {
       char symbol = template.charAt(index);

@@ -59,7 +59,9 @@ public final class FaultRun {
     /** 5% of store responses lost, then 5% throttled, under checks and publishes. */
     LOSSY,
     /** Faults of the planner and the fleet, one at a time, under checks that the caches hold. */
-    FLEET
+    FLEET,
+    /** Overload with requests at their limits, which {@link StressRun} checks without a trace. */
+    STRESS
   }
 
   /**
@@ -125,6 +127,7 @@ public final class FaultRun {
           case OUTAGE -> runOutages(load);
           case LOSSY -> runLossyStore(load);
           case FLEET -> runFleetFaults(load);
+          case STRESS -> throw new IllegalArgumentException("scenario STRESS records no trace");
         }
       } catch (CompletionException failure) {
         // A crashed service fails the task that uses it. The trace up to here is still evidence.

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -13,6 +15,8 @@ final class TcpProxy implements AutoCloseable {
   /** What happens to traffic. */
   enum Mode {
     FORWARD,
+    /** Forwards 200 kB a second on each connection. */
+    THROTTLE,
     /** Holds bytes back, as a network that drops packets does. */
     STALL,
     /** Closes a connection when it carries bytes. */
@@ -22,6 +26,7 @@ final class TcpProxy implements AutoCloseable {
   static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
 
   private final ServerSocket listener;
+  private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
   private final int targetPort;
   private final Supplier<Mode> modeSource;
 
@@ -59,10 +64,20 @@ final class TcpProxy implements AutoCloseable {
   private void forwardConnection(Socket client) {
     try (client;
         var target = new Socket(HOST, targetPort)) {
+      clients.add(client);
       startThread(() -> copyBytes(client, target));
       copyBytes(target, client);
     } catch (IOException _) {
       // The service is down, which the client sees as a closed connection.
+    } finally {
+      clients.remove(client);
+    }
+  }
+
+  /** Closes the current connections, including idle ones. */
+  void closeConnections() throws IOException {
+    for (Socket client : clients) {
+      client.close();
     }
   }
 
@@ -78,7 +93,12 @@ final class TcpProxy implements AutoCloseable {
         while (getMode() == Mode.STALL) {
           LockSupport.parkNanos(10_000_000);
         }
-        destination.getOutputStream().write(buffer, 0, length);
+        int offset = 0;
+        for (; getMode() == Mode.THROTTLE && length - offset > 4000; offset += 4000) {
+          destination.getOutputStream().write(buffer, offset, 4000);
+          LockSupport.parkNanos(20_000_000);
+        }
+        destination.getOutputStream().write(buffer, offset, length - offset);
       }
     } catch (IOException _) {
       // Closing both sockets passes the failure on.

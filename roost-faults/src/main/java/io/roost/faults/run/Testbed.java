@@ -68,10 +68,11 @@ final class Testbed implements AutoCloseable {
     cluster = temporary.services;
     clocks = new WallClocks(temporary.directory);
     commands = new Commands(cluster, temporary.directory);
-    cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS);
-    cluster.setEnvironment("ROOST_TOKEN", ClusterAccess.READ_TOKEN);
-    cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
-    certificateFile = settings.usesTls() ? enableTls(temporary.directory).certificateFile() : null;
+    configureEnvironment(cluster);
+    certificateFile =
+        settings.usesTls()
+            ? TlsIdentity.enableTls(cluster, temporary.directory).certificateFile()
+            : null;
     clocks.selectClock(cluster, "store");
     store =
         cluster.startStore(
@@ -105,21 +106,10 @@ final class Testbed implements AutoCloseable {
     readers.forEach(ManagedProcess::waitUntilReady);
   }
 
-  /** Must precede this JVM's first use of TLS, which reads the trust store's properties. */
-  private TlsIdentity enableTls(Path directory) throws IOException, InterruptedException {
-    TlsIdentity identity = TlsIdentity.generateIdentity(directory);
-    List<String> options = new ArrayList<>();
-    identity
-        .getTrustProperties()
-        .forEach((name, value) -> {
-          System.setProperty(name, value);
-          options.add("\"-D" + name + "=" + value + "\"");
-        });
-    // Unlike ROOST_JAVA_OPTS, this variable accepts a quoted path with spaces.
-    cluster.setEnvironment("JDK_JAVA_OPTIONS", String.join(" ", options));
-    cluster.setEnvironment("ROOST_TLS_CA", identity.certificateFile().toString());
-    cluster.enableTls(identity.certificateFile(), identity.keyFile());
-    return identity;
+  static void configureEnvironment(LocalCluster cluster) {
+    cluster.setEnvironment("ROOST_JAVA_OPTS", JVM_OPTIONS);
+    cluster.setEnvironment("ROOST_TOKEN", ClusterAccess.READ_TOKEN);
+    cluster.setEnvironment(PUBLISH_TOKEN_VARIABLE, ClusterAccess.PUBLISH_TOKEN);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.roost.faults.run;
 
+import io.roost.devstore.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +21,26 @@ record TlsIdentity(Path keyStoreFile, Path certificateFile, Path keyFile) {
   private static final String KEYTOOL_OPTIONS =
       "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=127.0.0.1 -ext san=ip:127.0.0.1,dns:localhost -startdate -1y -validity 730";
 
-  static TlsIdentity generateIdentity(Path directory) throws IOException, InterruptedException {
+  /** Must precede this JVM's first use of TLS, which reads the trust store's properties. */
+  static TlsIdentity enableTls(LocalCluster cluster, Path directory)
+      throws IOException, InterruptedException {
+    TlsIdentity identity = generateIdentity(directory);
+    List<String> options = new ArrayList<>();
+    identity
+        .getTrustProperties()
+        .forEach((name, value) -> {
+          System.setProperty(name, value);
+          options.add("\"-D" + name + "=" + value + "\"");
+        });
+    // Unlike ROOST_JAVA_OPTS, this variable accepts a quoted path with spaces.
+    cluster.setEnvironment("JDK_JAVA_OPTIONS", String.join(" ", options));
+    cluster.setEnvironment("ROOST_TLS_CA", identity.certificateFile().toString());
+    cluster.enableTls(identity.certificateFile(), identity.keyFile());
+    return identity;
+  }
+
+  private static TlsIdentity generateIdentity(Path directory)
+      throws IOException, InterruptedException {
     Path keyStoreFile = directory.resolve("identity.p12").toAbsolutePath();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
@@ -52,7 +72,7 @@ record TlsIdentity(Path keyStoreFile, Path certificateFile, Path keyFile) {
   }
 
   /** Returns the system properties that make a JVM trust only this certificate. */
-  Map<String, String> getTrustProperties() {
+  private Map<String, String> getTrustProperties() {
     return Map.of(
         "javax.net.ssl.trustStore",
         keyStoreFile.toString(),
