@@ -188,7 +188,7 @@ public final class Publisher implements AutoCloseable {
 
   /** Returns the current version. It may be a tombstone, and is 0 for a new segment. */
   public long readVersion(String segment) {
-    return getSegment(segment).readStartPointer().getVersion();
+    return getSegment(segment).readVersion();
   }
 
   /** Returns the {@link LoadOptions#startVersion} for a load that a client is about to send. */

@@ -12,6 +12,7 @@ import io.roost.storage.evidence.EvidenceWriter;
 import io.roost.storage.evidence.PointerVerifier;
 import io.roost.storage.evidence.VerifiedPointer;
 import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.LoadIndex;
 import io.roost.storage.metadata.MetadataReader;
@@ -330,6 +331,21 @@ final class SegmentPublisher {
         "token %s has published %s@%d with load id %s. No load of the command line or a bare token has published with that id, or ever will"
             .formatted(
                 TokenNames.findName(winner, loadId).orElse(""), segment, winner.version(), loadId));
+  }
+
+  /**
+   * Never returns a number below an acknowledged one, which would make a new request without a load
+   * id the repeat of an earlier one. The catalog shows an old pointer without a second round trip.
+   */
+  long readVersion() {
+    CompletableFuture<CatalogEntry> announced =
+        CompletableFuture.supplyAsync(() -> catalog.readEntry(segment), environment.executor())
+            .exceptionally(_ -> CatalogEntry.createUnknown(segment));
+    long version = readStartPointer().getVersion();
+    CatalogEntry entry = announced.join();
+    return entry.isUnknown() || entry.version() > version
+        ? readPointer().getPointer().getVersion()
+        : version;
   }
 
   /** Returns the result of a read that is sent after this call began. Many calls share one. */

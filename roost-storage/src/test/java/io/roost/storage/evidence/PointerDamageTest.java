@@ -33,6 +33,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PointerDamageTest extends DamageFixture {
   @ParameterizedTest
   @EnumSource
+  void noStartVersionIsReadFromADamagedPointer(Damage damage) {
+    publishVersions(3);
+    applyDamage(damage);
+
+    assertFails(ErrorCode.CORRUPT_DATA, () -> publisher.readVersion("vip"));
+    store.delete(CatalogHead.KEY);
+    assertFails(ErrorCode.CORRUPT_DATA, () -> publisher.readVersion("vip"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void damageIsDetectedWithoutACatalog(Damage damage) {
     publishVersions(3);
     applyDamage(damage);
