@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -296,6 +297,7 @@ public final class GarbageCollector {
 
     /**
      * A collector may stop after deleting the object, and an upload may end after its change set's.
+     * A change set names the removed ids, so it also ends with the last earlier version.
      */
     private void deleteChangeSets() {
       Set<String> deletedKeys =
@@ -304,16 +306,29 @@ public final class GarbageCollector {
               .map(CollectorAction::key)
               .collect(Collectors.toSet());
       List<CollectorAction> plan = new ArrayList<>();
+      Map<String, Long> oldestVersions = new HashMap<>();
       inventory
           .getChangeSets()
           .forEach((changeSet, key) -> {
             if (deletedKeys.contains(key.format())
+                || key.version()
+                    <= oldestVersions.computeIfAbsent(
+                        key.segment(), segment -> findOldestVersion(segment, deletedKeys))
                 || (!inventory.hasObject(key)
                     && inventory.hasReachedAge(changeSet.lastModified(), options.gracePeriod()))) {
               plan.add(new CollectorAction(Kind.DELETE_CHANGE_SET, changeSet));
             }
           });
       environment.forEachInParallel(plan, PARALLELISM, this::deleteObject);
+    }
+
+    /** Returns 0 if {@code segment} has no object left. */
+    private long findOldestVersion(String segment, Set<String> deletedKeys) {
+      return inventory.getSegment(segment).objects().keySet().stream()
+          .filter(key -> !deletedKeys.contains(key.format()))
+          .mapToLong(ObjectKey::version)
+          .min()
+          .orElse(0);
     }
 
     private void deleteHints() {

@@ -79,8 +79,18 @@ class ChangeSetTest extends StorageFixture {
 
     runCollections(2);
 
-    assertThat(listKeys(ObjectKey.PREFIX))
-        .containsExactly(currentKey, ChangeSet.getKey(currentKey));
+    assertThat(listKeys(ObjectKey.PREFIX)).containsExactly(currentKey);
+  }
+
+  /** It names the ids that the version removed. */
+  @Test
+  void theCurrentChangeSetIsKeptExactlyAsLongAsThePreviousVersion() {
+    String currentKey = publishUpdate(publisher, UPDATE).getObjectKey();
+
+    runCollections(1);
+    assertThat(listKeys(ObjectKey.PREFIX)).hasSize(3).contains(ChangeSet.getKey(currentKey));
+    runCollections(1);
+    assertThat(listKeys(ObjectKey.PREFIX)).containsExactly(currentKey);
   }
 
   /** The change empties the base's first and last chunks, and adds some before and after them. */
