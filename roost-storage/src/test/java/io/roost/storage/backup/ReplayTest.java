@@ -247,13 +247,33 @@ class ReplayTest extends BackupFixture {
     assertThat(restored.publisher().readVersion("opted-out")).isEqualTo(replayedVersion);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aRetriedExportUndoesNoLaterOne(Start start) {
+    sendLoad("opted-out", new Replacement(List.of(1), null));
+    createBackup();
+    var export = new Replacement(List.of(1, 2), null);
+    sendLoad("opted-out", export, "succeeded");
+    var _ = publisher.startLoad("opted-out", OPTIONS.withLoadId("conflicted"));
+    sendLoad("opted-out", new Replacement(List.of(3), null));
+    assertFails(ErrorCode.CONFLICT, () -> sendLoad("opted-out", export, "conflicted"));
+
+    StoreClient restored = restoreAndReplay(start);
+
+    sendToBoth(restored, "opted-out", export, "succeeded");
+    sendToBoth(restored, "opted-out", export, "conflicted");
+    assertThat(restored.readCurrentIds("opted-out")).containsExactly(3);
+  }
+
   private StoreClient restoreAndReplay(Start start) {
     Instant failureTime = getCurrentTime();
     time.sleep(Duration.ofMinutes(10));
     ObjectStore target = createStore();
     Restore.Report report = restoreBackup(target, location);
     var restored = new StoreClient(target, new Publisher(target, environment), environment);
-    new Replayer(restored, report, start).replayLog(log, failureTime);
+    var replayer = new Replayer(restored, report, start);
+    replayer.replayLog(log, failureTime);
+    replayer.renamedLoads.forEach(load -> refusedSegments.put(load.loadId(), load.segment()));
     refusedSegments.forEach(
         (loadId, segment) -> ignoreRefusal(() -> restored.publisher().cancelLoad(segment, loadId)));
     assertSameSegments(restored, "the replay");
@@ -348,7 +368,8 @@ class ReplayTest extends BackupFixture {
     try {
       version = LoggedLoad.sendChange(publisher, segment, change, OPTIONS.withLoadId(loadId));
     } catch (RoostException failure) {
-      if (failure.getCode() == ErrorCode.GUARD_REFUSED && loadId != null) {
+      if (List.of(ErrorCode.GUARD_REFUSED, ErrorCode.CONFLICT).contains(failure.getCode())
+          && loadId != null) {
         refusedSegments.put(loadId, segment);
       }
       throw failure;

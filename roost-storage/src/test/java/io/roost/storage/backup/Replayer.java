@@ -52,6 +52,9 @@ final class Replayer {
 
   private final Set<String> replayedSegments = new HashSet<>();
 
+  /** The loads whose original ids the last step cancels. */
+  final List<LoggedLoad> renamedLoads = new ArrayList<>();
+
   Replayer(StoreClient client, Restore.Report report, Start start) {
     this.client = client;
     this.publisher = client.publisher();
@@ -84,6 +87,11 @@ final class Replayer {
         } else if (start == Start.BY_VERSION || failure.getCode() != ErrorCode.SEGMENT_NOT_FOUND) {
           throw failure;
         }
+      }
+      if (start != Start.BY_VERSION
+          && load.loadId() != null
+          && !(load.change() instanceof Addition)) {
+        renamedLoads.add(load);
       }
       replayedVersions.put(
           load.segment() + "@" + load.version(), publisher.readVersion(load.segment()));
@@ -193,6 +201,7 @@ final class Replayer {
   }
 
   private void sendChange(String segment, Change change, @Nullable String loadId) {
-    var _ = LoggedLoad.sendChange(publisher, segment, change, OPTIONS.withLoadId(loadId));
+    LoadOptions options = change instanceof Addition ? LoadOptions.DEFAULT : OPTIONS;
+    var _ = LoggedLoad.sendChange(publisher, segment, change, options.withLoadId(loadId));
   }
 }
