@@ -35,6 +35,7 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | [A redelivered addition applies again after a repair](../bugs/redelivery-after-repair.md) | `VersionGapTest` |
 | [A head that was put back with its guard goes unnoticed without a writer](../bugs/head-and-guard-restored.md) | `CatalogDamageTest` |
 | [An HTTP balancer sends an upload to another store](../bugs/bound-load-mixed-connections.md) | `IdentityCheckingStoreTest` |
+| [A token with only `add` tests another load's ids](../bugs/add-token-shares-command-load-ids.md) | `LoadIdTest` |
 | [A start accepts a truncated token file](../bugs/partial-token-file-grants-all-rights.md) | `TokenFileTest` |
 | [go-redis takes a partial count for a reply](../bugs/go-redis-partial-line.md) | `RedisClientFaultTest` |
 | [An export with a small operand reads much of the large one](../bugs/small-operand-reads-most-of-large.md) | `ScanServiceTest` |

@@ -178,6 +178,16 @@ class LoadIdTest extends UpdateFixture {
     assertContent("list", 7);
   }
 
+  /** A known issue: the token cannot tell such a load from its own, sent while it was bare. */
+  @Test
+  void expectedFailureATokenThatMayOnlyAddLearnsNothingFromALoadWithoutAName() {
+    publisher.addIds("list", IdSet.of(7), NAMED);
+    LoadOptions partner = createTokenOptions("partner", "0a0a");
+
+    assertFails(ErrorCode.INVALID_ARGUMENT, () -> publisher.addIds("list", IdSet.of(8), partner));
+    assertThat(publisher.addIds("list", IdSet.of(7), partner).version()).isEqualTo(2);
+  }
+
   @Test
   void aCancellationWithoutANameReportsTheVersionOfATokenThatMayOnlyAddAsAConflict() {
     LoadOptions partner = createTokenOptions("partner", "0a0a");
