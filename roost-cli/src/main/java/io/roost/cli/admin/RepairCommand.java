@@ -60,12 +60,12 @@ final class RepairCommand extends AdminCommand {
         pointer.policy().retention().toSeconds());
     if (!result.lostKeys().isEmpty()) {
       printMessage(
-          "warning: damaged keys of the history now count as lost (%d, first %s), so loads that need them are refused; --from with a backup restores them"
+          "warning: damaged keys of the history now count as lost (%d, first %s), so loads that need them are refused, but a refused or cancelled load whose record is missing can commit; --from with a backup restores them"
               .formatted(result.lostKeys().size(), result.lostKeys().getFirst()));
     }
-    if (pointer.policy().equals(SegmentPolicy.STRICTEST)) {
+    if (pointer.policy().withChanges(null, null, false, null, null).equals(SegmentPolicy.STRICTEST)) {
       printMessage(
-          "warning: %s has the strictest policy, which replaces a lost one; set it with `roost policy %s --max-removed-share S --retention D`"
+          "warning: %s has the strictest policy, which replaces a lost one; set it with `roost policy %s --max-removed-share S --retention D`, and check its other settings"
               .formatted(segment, segment));
     }
     return 0;

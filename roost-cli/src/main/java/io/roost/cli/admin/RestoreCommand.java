@@ -81,8 +81,8 @@ final class RestoreCommand extends AdminCommand {
         .omittedSegments()
         .forEach(segment ->
             printMessage(
-                "warning: segment %s is not restored, because the backup has no intact copy of it; load it again"
-                    .formatted(segment)));
+                "warning: segment %s is not restored, because the backup has no intact or readable copy of it; try `roost repair %s --from LOCATION`, or else load it again"
+                    .formatted(segment, segment)));
     printMessage(
         "Restored backup %d of %s. New versions are numbered from %d. Before you send, replay the loads after each segment's version; see docs/backup.md."
             .formatted(report.number(), report.startTime(), report.versionFloor()));

@@ -1,5 +1,6 @@
 package io.roost.storage.admin;
 
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.store.ObjectStore;
@@ -15,7 +16,7 @@ public interface BackupSource {
         }
 
         @Override
-        public boolean restoreHistory(ObjectStore store) {
+        public boolean restoreHistory(ObjectStore store, CatalogEntry announced) {
           return false;
         }
       };
@@ -24,8 +25,10 @@ public interface BackupSource {
   Optional<SegmentObject> loadObject(SegmentVersion data);
 
   /**
-   * Writes the keys of the history that are missing or damaged in {@code store}, unless its pointer
-   * is. Returns whether there were any.
+   * Writes the keys of the history that are missing or damaged in {@code store}, or all keys of a
+   * segment that a restore omitted. Returns whether there were any.
+   *
+   * @param announced the catalog's entry, which is unknown without a complete catalog
    */
-  boolean restoreHistory(ObjectStore store);
+  boolean restoreHistory(ObjectStore store, CatalogEntry announced);
 }

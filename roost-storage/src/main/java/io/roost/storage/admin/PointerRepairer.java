@@ -147,7 +147,7 @@ public final class PointerRepairer {
         catalog.refreshEntries().isPresent()
             ? catalog.getEntry(segment)
             : CatalogEntry.createUnknown(segment);
-    boolean hadHistoryFaults = backup.restoreHistory(store);
+    boolean hadHistoryFaults = backup.restoreHistory(store, announced);
     boolean isRecomputed =
         objectKey == null
             && new ObjectRecomputer(store, objectStore, environment, segment, backup)
@@ -162,7 +162,7 @@ public final class PointerRepairer {
     }
     Outcome outcome = repair.resolveOutcome(repaired.getPointer());
     if (outcome != Outcome.INTACT) {
-      hadHistoryFaults |= backup.restoreHistory(store);
+      hadHistoryFaults |= backup.restoreHistory(store, announced);
     }
     Ancestry ancestry = new Ancestry();
     var primaryKeys = new PrimaryKeyAudit(store, extended, new BufferLimiter(), segment);
@@ -173,7 +173,7 @@ public final class PointerRepairer {
               ancestry.addRecord(record);
               primaryKeys.checkRecord(record);
             });
-    primaryKeys.checkListedKeys();
+    primaryKeys.checkListedKeys(repaired.getPointer().settings().aborts());
     hadHistoryFaults |= !primaryKeys.describeFaults().isEmpty();
     Pointer pointer = repaired.getPointer();
     if (pointer.getData() != null && ancestry.hasLoadAfterGap(pointer)) {
@@ -351,6 +351,12 @@ public final class PointerRepairer {
       long epoch = Math.max(Math.max(settings.epoch(), damaged.epoch()), listing.getMaxEpoch()) + 1;
       RebuiltHistory rebuilt = rebuildHistory(damaged, settings, listing, epoch);
       List<VersionRecord> history = rebuilt.shortHistory();
+      // The strictest policy would accept loads without a time, which end the order of events.
+      if (settings.equals(Pointer.createLost(segment).settings())
+          && !history.isEmpty()
+          && EventTimeState.parseNote(history.getLast()).isPresent()) {
+        settings = settings.withEventTime();
+      }
       if (copy.isEmpty()) {
         writeObject(settingsKey, settings.encode());
       }

@@ -1,5 +1,13 @@
 package io.roost.storage.admin;
 
+import io.roost.storage.store.ObjectSummary;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Set;
+import io.roost.storage.metadata.AbortRecord;
+import io.roost.storage.metadata.AbortFilter;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.BufferLimiter;
@@ -58,25 +66,60 @@ final class PrimaryKeyAudit {
     }
   }
 
-  /** Verifies the keys that a listing finds. Nothing shows that one of them is missing. */
-  void checkListedKeys() {
-    environment.forEachInParallel(
+  /**
+   * Verifies the keys that a listing finds, and that {@code aborts}, which was read earlier, has no
+   * load without a record. Nothing shows that a start record is missing.
+   */
+  void checkListedKeys(AbortFilter aborts) {
+    List<ObjectSummary> objects =
         HistoryKeyKind.listAuxiliaryObjects(store, environment.createRetrier(), segment).stream()
             .filter(listed -> HistoryKeyKind.of(listed.key()) != HistoryKeyKind.UNKNOWN)
-            .toList(),
+            .toList();
+    Map<String, String> abortedIdsByKey = new ConcurrentHashMap<>();
+    environment.forEachInParallel(
+        objects,
         HistoryAudit.PARALLELISM,
-        listed ->
-            checkKey(
-                listed.key(),
-                0,
-                listed.etag(),
-                listed.length(),
-                () ->
-                    metadata.readObject(
-                        listed.key(),
-                        object ->
-                            HistoryKeyKind.verifyContent(
-                                segment, listed.key(), object.content()))));
+        listed -> {
+          String key = listed.key();
+          checkKey(
+              key,
+              0,
+              listed.etag(),
+              listed.length(),
+              () ->
+                  metadata
+                      .readObject(
+                          key,
+                          object -> HistoryKeyKind.verifyContent(segment, key, object.content()))
+                      .filter(content -> isAbortKey(key) && !HistoryKeyKind.isLoss(key, content))
+                      .map(content -> AbortRecord.decode(segment, key, content))
+                      .ifPresent(record -> abortedIdsByKey.put(key, record.loadId())));
+        });
+    Set<String> abortKeys =
+        objects.stream()
+            .map(ObjectSummary::key)
+            .filter(PrimaryKeyAudit::isAbortKey)
+            .collect(Collectors.toSet());
+    // A record that is corrupt or was declared lost accounts for any one load.
+    int missingCount =
+        aborts.countOtherLoads(abortedIdsByKey.values())
+            - (abortKeys.size() - abortedIdsByKey.size());
+    // The missing keys are unknown, so a repair declares the loss under keys that no load id has.
+    IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> AbortRecord.getKey(segment, "", "lost " + index))
+        .filter(key -> !abortKeys.contains(key))
+        .limit(Math.max(0, missingCount))
+        .forEach(key ->
+            faultsByKey.put(
+                key,
+                new Fault(
+                    "the record of a refused or cancelled load is missing, so a repeat of that load could commit",
+                    0,
+                    "")));
+  }
+
+  private static boolean isAbortKey(String key) {
+    return HistoryKeyKind.of(key) == HistoryKeyKind.ABORT;
   }
 
   Collection<String> describeFaults() {
@@ -102,7 +145,7 @@ final class PrimaryKeyAudit {
       if (kind == HistoryKeyKind.RETENTION_MARKER) {
         markerVersion = Math.max(markerVersion, 2); // No lower marker is ever written.
       } else if (kind != HistoryKeyKind.UPDATE_IDS) {
-        losses.put(key, WriteCondition.ifMatch(fault.etag()));
+        losses.put(key, fault.etag().isEmpty() ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(fault.etag()));
       } else if (fault.version() < undeletedVersion) {
         markerVersion = Math.max(markerVersion, fault.version() + 1);
       } else if (store.findObject(key, environment.createRetrier()).isEmpty()) {

@@ -121,7 +121,7 @@ final class SegmentVerifier {
         };
     NavigableSet<String> faults = new ConcurrentSkipListSet<>();
     audit.findFaults(pointer, recordListener, fault -> faults.add(fault.description()));
-    primaryKeys.checkListedKeys();
+    primaryKeys.checkListedKeys(pointer.settings().aborts());
     faults.addAll(primaryKeys.describeFaults());
     if (!faults.isEmpty()) {
       errors.accept(

@@ -1,5 +1,11 @@
 package io.roost.storage.backup;
 
+import io.roost.storage.metadata.StoredPointer;
+import java.util.function.Function;
+import java.util.NavigableSet;
+import io.roost.storage.metadata.VersionGaps;
+import io.roost.storage.RestoreGuard;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.SegmentVersion;
@@ -57,23 +63,60 @@ public final class SegmentBackups implements BackupSource {
   }
 
   @Override
-  public boolean restoreHistory(ObjectStore store) {
+  public boolean restoreHistory(ObjectStore store, CatalogEntry announced) {
     var metadata =
         new MetadataReader(new UnreadableKeyStore(store, environment), environment.createRetrier());
-    return MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment).pointer())
-        .map(pointer -> new HistoryRestorer(store, metadata, pointer).restoreKeys())
-        .orElse(false);
+    Optional<StoredPointer> stored =
+        MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment));
+    if (stored.filter(StoredPointer::isMissing).isPresent()
+        && !announced.isUnknown()
+        && announced.version() == 0
+        && metadata.listArchivedVersions(segment).isEmpty()) {
+      return restoreOmittedSegment(store);
+    }
+    Pointer pointer =
+        stored
+            .filter(found -> !found.isMissing())
+            .map(StoredPointer::pointer)
+            .orElseGet(() ->
+                MetadataReader.ignoreCorruption(() -> metadata.findSettings(segment))
+                    .flatMap(Function.identity())
+                    .map(settings -> new Pointer(settings, List.of()))
+                    .orElseGet(() -> Pointer.createInitial(segment)));
+    return new HistoryRestorer(store, metadata, pointer, announced).restoreKeys();
+  }
+
+  /**
+   * Restores the latest copy if it precedes the store's restore. Only the version floor then keeps
+   * the numbers that followed that copy from being used again.
+   */
+  private boolean restoreOmittedSegment(ObjectStore store) {
+    long versionFloor = new RestoreGuard(store, environment.createRetrier()).readVersionFloor();
+    if (copies.isEmpty() || copies.getFirst().version() >= versionFloor) {
+      return false;
+    }
+    var _ =
+        new SegmentRestorer(store, location, environment, new TransferProgress())
+            .restoreSegment(copies.getFirst());
+    return true;
   }
 
   private final class HistoryRestorer {
     private final ObjectStore store;
     private final MetadataReader metadata;
+
+    /** It may be an old copy, or have no history in place of a lost one. */
     private final Pointer pointer;
+
+    private final CatalogEntry announced;
+    private final NavigableSet<Long> archivedVersions;
     private final Set<Blob> visitedPacks = new HashSet<>();
     private final AtomicBoolean hasWritten = new AtomicBoolean();
     private long keptVersion;
 
-    HistoryRestorer(ObjectStore store, MetadataReader metadata, Pointer pointer) {
+    HistoryRestorer(ObjectStore store, MetadataReader metadata, Pointer pointer, CatalogEntry announced) {
+      this.announced = announced;
+      this.archivedVersions = metadata.listArchivedVersions(segment);
       this.store = store;
       this.metadata = metadata;
       this.pointer = pointer;
@@ -96,15 +139,11 @@ public final class SegmentBackups implements BackupSource {
      * Takes only the versions that the copy shares with the store, which may have been restored.
      */
     private void restoreCopy(SegmentCopy copy, Pack tail) {
-      VersionRecord shared =
-          tail.decodePointer(segment).history().reversed().stream()
-              .filter(this::isStoredRecord)
-              .findFirst()
-              .orElse(null);
-      if (shared == null) {
+      long sharedVersion = findSharedVersion(tail.decodePointer(segment).history());
+      if (sharedVersion == 0) {
         return;
       }
-      Consumer<Pack> restorer = pack -> restorePack(pack, shared.version());
+      Consumer<Pack> restorer = pack -> restorePack(pack, sharedVersion);
       // In this order the retention marker precedes the ids that it may forbid.
       restorer.accept(tail);
       for (Blob blob : copy.listFullPacks().reversed()) {
@@ -118,13 +157,51 @@ public final class SegmentBackups implements BackupSource {
       }
     }
 
-    private boolean isStoredRecord(VersionRecord record) {
-      return !record.isReconstructed()
-          && record.version() <= pointer.getVersion()
-          && MetadataReader.ignoreCorruption(
-                  () -> metadata.readRecordOrLost(pointer, record.version()))
-              .filter(record::matchesVersion)
-              .isPresent();
+    /**
+     * Returns the last version of {@code copied} that the store has too, or 0. A version without a
+     * record in the store counts if it follows a shared one, and the store continued it.
+     */
+    private long findSharedVersion(List<VersionRecord> copied) {
+      long sharedVersion = 0;
+      boolean isPredecessorShared = false;
+      for (VersionRecord record : copied) {
+        Optional<VersionRecord> stored = findStoredRecord(record.version());
+        isPredecessorShared =
+            !record.isReconstructed()
+                && (stored.isPresent()
+                    ? record.matchesVersion(stored.get())
+                    : isPredecessorShared && isContinued(record.version()));
+        if (isPredecessorShared) {
+          sharedVersion = record.version();
+        }
+      }
+      return sharedVersion;
+    }
+
+    /** Omits a lost record, unless its number was skipped. */
+    private Optional<VersionRecord> findStoredRecord(long version) {
+      if (pointer.gaps().containsVersion(version)) {
+        return Optional.of(VersionRecord.createSkipped(segment, version));
+      }
+      return pointer
+          .findRecord(version)
+          .or(() ->
+              MetadataReader.ignoreCorruption(() -> metadata.findArchivedRecord(segment, version))
+                  .flatMap(Function.identity()))
+          .filter(record -> !record.isLost() || record.isSkipped())
+          .or(() ->
+              !announced.isUnknown() && announced.version() == version
+                  ? Optional.of(VersionRecord.createRecovered(announced))
+                  : Optional.empty());
+    }
+
+    /** Returns whether the store used {@code version} or a later number, without a gap between. */
+    private boolean isContinued(long version) {
+      long start = VersionGaps.getContiguousStart(version);
+      return Stream.concat(
+              Stream.ofNullable(archivedVersions.ceiling(version)),
+              Stream.of(pointer.getVersion(), announced.isUnknown() ? 0 : announced.version()))
+          .anyMatch(used -> used >= version && VersionGaps.getContiguousStart(used) == start);
     }
 
     private void restorePack(Pack pack, long sharedVersion) {
@@ -173,6 +250,15 @@ public final class SegmentBackups implements BackupSource {
       return version <= sharedVersion && !pointer.gaps().containsVersion(version);
     }
 
+    /** A rebuild of the catalog reconstructs the missing records of a damaged pointer. */
+    private boolean isReplaceableRecord(Pack.Entry stored, Pack.Entry copied) {
+      if (!stored.isSubstitute() || copied.isSubstitute()) {
+        return false;
+      }
+      VersionRecord record = VersionRecord.decode(stored.key(), stored.content());
+      return record.version() > pointer.getVersion() && !record.isSkipped();
+    }
+
     private void restoreEntry(Pack.Entry entry) {
       String key = entry.key();
       Optional<Optional<byte[]>> stored =
@@ -184,6 +270,7 @@ public final class SegmentBackups implements BackupSource {
           stored
               .flatMap(content -> content)
               .filter(content -> !HistoryKeyKind.isLoss(key, content))
+              .filter(content -> !isReplaceableRecord(new Pack.Entry(key, "", content), entry))
               .isPresent();
       if (!isUsable
           && store.tryPut(

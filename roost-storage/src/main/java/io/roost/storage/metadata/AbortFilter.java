@@ -32,6 +32,19 @@ public record AbortFilter(long revision, BitSet bits) {
     return !bits.isEmpty() && streamIndexes(loadId).allMatch(bits::get);
   }
 
+  /**
+   * Returns how many aborted loads the filter proves beyond {@code loadIds}, at least. A filter that
+   * replaces a lost one proves none.
+   */
+  public int countOtherLoads(Iterable<String> loadIds) {
+    if (bits.equals(FULL.bits)) {
+      return 0;
+    }
+    BitSet remaining = bits();
+    loadIds.forEach(loadId -> streamIndexes(loadId).forEach(remaining::clear));
+    return Math.ceilDiv(remaining.cardinality(), HASH_COUNT);
+  }
+
   AbortFilter withLoads(Iterable<String> loadIds) {
     BitSet next = bits();
     loadIds.forEach(loadId -> streamIndexes(loadId).forEach(next::set));

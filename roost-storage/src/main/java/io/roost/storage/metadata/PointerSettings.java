@@ -88,6 +88,14 @@ public record PointerSettings(
         segment, newRevision, newEpoch, revisedPolicy, newGaps, aborts, extensions);
   }
 
+  /** Returns this substitute for lost settings, for a segment whose versions have event times. */
+  public PointerSettings withEventTime() {
+    var dated =
+        new RevisedPolicy(
+            policy().withChanges(null, null, true, null, null), revisedPolicy.revision());
+    return new PointerSettings(segment, revision, epoch, dated, gaps, aborts, extensions);
+  }
+
   PointerSettings createSuccessor(RevisedPolicy newPolicy, AbortFilter newAborts) {
     checkWritable();
     return new PointerSettings(

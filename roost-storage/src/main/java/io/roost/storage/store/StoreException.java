@@ -1,5 +1,6 @@
 package io.roost.storage.store;
 
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import org.jspecify.annotations.Nullable;
@@ -60,5 +61,10 @@ public final class StoreException extends RoostException {
 
   public boolean isTransient() {
     return kind.isTransient();
+  }
+
+  /** Returns whether the store answered 507, as MinIO does for a full disk. That is transient. */
+  public boolean isStorageFull() {
+    return getCause() instanceof AwsServiceException error && error.statusCode() == 507;
   }
 }

@@ -17,8 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs of docs/known-issues.md. Each test fails once its bug is fixed. */
 class BackupKnownIssuesTest extends BackupFixture {
@@ -27,12 +25,10 @@ class BackupKnownIssuesTest extends BackupFixture {
     publisher.publishSegment("vip", IdSet.of(1));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"starts", "aborts"})
-  void expectedFailureVerifyReportsAMissingStartOrAbortRecord(String directory) {
+  @Test
+  void expectedFailureVerifyReportsAMissingStartRecord() {
     var _ = publisher.startLoad("vip", LoadOptions.DEFAULT.withLoadId("interrupted"));
-    var _ = publisher.cancelLoad("vip", "cancelled");
-    store.delete(listKeys("history/vip/" + directory + "/").getFirst());
+    store.delete(listKeys("history/vip/starts/").getFirst());
 
     List<String> errors = new StoreInspector(store, environment).verifySegments(List.of()).errors();
 

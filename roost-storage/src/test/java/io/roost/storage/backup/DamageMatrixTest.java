@@ -175,11 +175,9 @@ class DamageMatrixTest extends BackupFixture {
       assertThat(readAnswers(restoreAndVerify(target))).isEqualTo(expected);
     }
 
-    // No other key names a start or abort record, so only a backup shows that one is missing.
+    // No other key names a start record, so only a backup shows that one is missing.
     boolean isDetectable =
-        damage != Damage.MISSING
-            || !EnumSet.of(HistoryKeyKind.START, HistoryKeyKind.ABORT)
-                .contains(HistoryKeyKind.of(key));
+        damage != Damage.MISSING || HistoryKeyKind.of(key) != HistoryKeyKind.START;
     if (isDetectable && passesVerification(damaged)) {
       ObjectStore copy = damage == Damage.UNREADABLE ? store : damaged;
       assertThat(readAnswers(copy, damage == Damage.UNREADABLE ? key : "")).isEqualTo(expected);
