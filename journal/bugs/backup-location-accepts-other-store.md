@@ -10,7 +10,8 @@ Found by an independent model tester.
 
 **Rejected.** The store id: only servers create it. The origin alone: its loss would end all backups. The history alone: staging is often a restored copy of production.
 
-**Remainder.** A restored copy behind the same endpoint string, such as `localhost` on two machines, looks like a restore in place.
+**Remainder.** A restored copy behind the same endpoint string, such as `localhost` on two machines, looks like a restore in place. Both are `roost restore` into an empty prefix with the recorded URL and endpoint: a new origin, a version floor, and the backup's history.
+They differ only in whether the original still runs elsewhere, which no reply shows. The resolved IP address is the same for `localhost`, and changes for one store. Refusing both would end the backups of a store just after its restore.
 
 **Cost.** A store that moves to another server needs a new location.
 

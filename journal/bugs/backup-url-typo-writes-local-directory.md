@@ -8,6 +8,6 @@ Found by an independent model tester.
 
 **Fix.** A location is refused if its first component has a colon, if it has a component `s3:`, if it starts with `~`, a quote or white space, or if it ends with white space. `./a:b` is still a directory.
 
-**Remainder.** A path below an unmounted volume is still created. Nothing distinguishes it from the first backup to a new directory.
+**Remainder.** A path [below an unmounted volume](backup-below-unmounted-volume.md) was still created.
 
 **Test.** `AdminCommandTest.aMistypedLocationIsNoDirectory`.

@@ -10,7 +10,7 @@ Found by an independent model tester.
 
 **Rejected.** Deleting without the head's mark: a later run may be reusing those objects. Never reusing them: an interrupted first backup would start over.
 
-**Remainder.** A location that 0.6.0 has already filled needs a few KiB freed once. An S3 server that reports a full disk with a 5xx status looks like an outage, and nothing is deleted.
+**Remainder.** A location that 0.6.0 has already filled needs a few KiB freed once. An S3 server that reports a full disk with a 5xx status [other than 507](full-minio-location-never-recovers.md) looks like an outage, and nothing is deleted.
 
 **Cost.** One write for each run.
 

@@ -11,6 +11,7 @@ Found by an independent model tester, as a regression of the fixes for [a corrup
 **Rejected.** Failing on every unreadable blob: a damaged head and one damaged pack would disable the location. Counting such blobs as manifests: they would displace real ones under `--keep`.
 
 **Remainder.** A fault that lasts for the retry timeout and spares the probed keys still looks like damage. A backup then copies that data again or reports the segment, and `restore --skip-damaged` skips it.
+For those 30 s the replies are the same, so the skip stays. It is no longer final: `roost repair NAME --from` restores a segment of which a restored store has no trace (`RepairFromBackupTest.aRepairAddsASegmentThatTheRestoreCouldNotRead`). It needs the version floor, without which later numbers could be used again.
 
 **Cost.** A listing and up to four reads for each unreadable key. After the loss of the head and of a manifest, the operator must delete that manifest.
 

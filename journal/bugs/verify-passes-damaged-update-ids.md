@@ -12,7 +12,7 @@ Found by an independent model tester.
 
 **Wrong guess.** The first repair told the operator to delete a corrupt abort record. `AbortTest` failed, and showed that this lets the cancelled load commit.
 
-**Remainder.** Nothing in the store names a start or abort record, so `verify` cannot see that one is missing.
+**Remainder.** Nothing in the store names a start record, so `verify` [cannot see that one is missing](verify-misses-missing-abort-record.md).
 
 **Cost.** One more read for each update within the retention.
 

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #ORIGIN_KEY} holds a nonce, and no nonce is written twice. So the same nonce with
  * another modification time is a copy. Publishers record that time for each nonce and store
- * address. A lost or corrupt key is created again, and never looks like a restore.
+ * address. A lost or corrupt key is created again, and never looks like a restore. {@link
+ * RenewedMarker} covers a restore that skips that key.
  */
 public final class RestoreGuard {
   static final String ORIGIN_KEY = "guard/origin";
@@ -56,6 +57,7 @@ public final class RestoreGuard {
   private final ObjectStore store;
   private final StoreRetrier retrier;
   private final SingleFlight check = new SingleFlight();
+  private final RenewedMarker renewedMarker;
   private volatile @Nullable Marker verifiedOrigin;
 
   /** Whether the last read found neither the floor nor its copy. */
@@ -64,6 +66,7 @@ public final class RestoreGuard {
   public RestoreGuard(ObjectStore store, StoreRetrier retrier) {
     this.store = store;
     this.retrier = retrier;
+    this.renewedMarker = new RenewedMarker(store);
   }
 
   /**
@@ -73,11 +76,21 @@ public final class RestoreGuard {
   public long checkOrigin(StorageEnvironment environment) {
     Marker previousOrigin = verifiedOrigin;
     var floor = new AtomicLong();
+    boolean wasCopy = renewedMarker.wasCopy();
     environment.runInParallel(
         () -> check.runOrJoin(() -> verifyOrigin(environment.random())),
-        () -> floor.set(readVersionFloor()));
+        () -> floor.set(readVersionFloor()),
+        () -> checkRenewedMarker(environment));
     // The floor is written before its confirmation, so it must be read after it.
-    return Objects.equals(previousOrigin, verifiedOrigin) ? floor.get() : readVersionFloor();
+    return Objects.equals(previousOrigin, verifiedOrigin) && !wasCopy
+        ? floor.get()
+        : readVersionFloor();
+  }
+
+  private void checkRenewedMarker(StorageEnvironment environment) {
+    if (renewedMarker.checkAndRenew(environment)) {
+      throw createRestoreError();
+    }
   }
 
   /** Fails as {@link #checkOrigin} does, but writes nothing. */
@@ -175,8 +188,9 @@ public final class RestoreGuard {
 
   private boolean hasUnconfirmedRestore() {
     return readOrigin()
-        .filter(origin -> hasOtherRecordedTime(origin) && !isConfirmed(origin))
-        .isPresent();
+            .filter(origin -> hasOtherRecordedTime(origin) && !isConfirmed(origin))
+            .isPresent()
+        || renewedMarker.isCopy();
   }
 
   /** Returns whether only the original of this store has had publishers and confirmations. */
@@ -270,6 +284,7 @@ public final class RestoreGuard {
    */
   public void confirmRestore() {
     listCorruptKeys().forEach(key -> retrier.run(() -> store.delete(key)));
+    renewedMarker.clearRecords(retrier);
     readOrigin()
         .ifPresent(origin ->
             retrier.run(() ->
@@ -308,8 +323,11 @@ public final class RestoreGuard {
   }
 
   private String getAddressRecordKey(Marker origin) {
-    return getRecordKey(
-        origin, StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl()));
+    return getRecordKey(origin, hashAddress(store));
+  }
+
+  static String hashAddress(ObjectStore store) {
+    return StoreIdentity.computeChecksum(store.getEndpoint() + " " + store.getUrl());
   }
 
   private Marker readOrCreateOrigin(RandomGenerator random) {
@@ -331,9 +349,9 @@ public final class RestoreGuard {
   private RoostException createRestoreError() {
     return new RoostException(
         ErrorCode.CORRUPT_DATA,
-        ("the modification time of %s has changed, so %s was restored from a copy and may lack acknowledged versions;"
+        ("the modification time of a key under guard/ has changed, so %s was restored from a copy and may lack acknowledged versions;"
                 + " follow \"Copies by other tools\" in docs/backup.md, where `roost rebuild-catalog --restored` confirms the restore")
-            .formatted(ORIGIN_KEY, store.getUrl()));
+            .formatted(store.getUrl()));
   }
 
   boolean isConfirmed(Marker origin) {
@@ -400,7 +418,7 @@ public final class RestoreGuard {
    */
   private Optional<StoredObject> recoverOrigin() {
     try {
-      List<ObjectSummary> objects = store.listFirstObjects(ORIGIN_KEY, "", StoreRetrier.NONE);
+      List<ObjectSummary> objects = store.streamObjects(ORIGIN_KEY, StoreRetrier.NONE).toList();
       ObjectSummary origin =
           objects.stream().filter(object -> object.key().equals(ORIGIN_KEY)).findAny().orElse(null);
       if (origin == null) {
@@ -446,7 +464,7 @@ public final class RestoreGuard {
     return HexFormat.of().toHexDigits(time.getEpochSecond());
   }
 
-  private static Optional<Marker> decodeMarker(StoredObject object) {
+  static Optional<Marker> decodeMarker(StoredObject object) {
     return StoreIdentity.decodeNonces(object).stream()
         .findFirst()
         .map(value -> new Marker(value, formatTime(object.lastModified())));

@@ -10,6 +10,7 @@ import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -74,6 +75,51 @@ class StoreCopyTest extends StorageFixture {
   }
 
   @Test
+  void aRestoreOfOnlyTheChangedKeysIsRefusedUntilItIsConfirmed() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    Map<String, byte[]> backup =
+        listKeys("").stream()
+            .collect(toMap(key -> key, key -> store.get(key).orElseThrow().content()));
+    time.sleep(RenewedMarker.INTERVAL);
+    publisher.publishSegment("vip", IdSet.of(7));
+    time.sleep(RenewedMarker.INTERVAL);
+    listKeys("").stream().filter(key -> !backup.containsKey(key)).forEach(store::delete);
+    backup.forEach((key, content) -> {
+      if (!Arrays.equals(content, store.get(key).orElseThrow().content())) {
+        store.put(key, content, WriteCondition.NONE);
+      }
+    });
+    var restarted = new Publisher(store, environment);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> restarted.publishSegment("vip", IdSet.of(8)))
+          .hasMessageContaining("was restored from a copy");
+    }
+
+    long floor =
+        new RestoreGuard(store, environment.createRetrier())
+            .finishRestore(false, environment)
+            .orElseThrow();
+    assertThat(restarted.publishSegment("vip", IdSet.of(8)).version()).isEqualTo(floor);
+  }
+
+  @Test
+  void aDamagedRenewedMarkerIsNoRestore() {
+    publisher.publishSegment("vip", IdSet.of(1));
+    assertThat(listKeys("guard/origin-renewals/")).hasSize(2);
+    for (String key : listKeys("guard/origin-renewals/")) {
+      new Publisher(createUnreadableView(store, key), environment)
+          .publishSegment("vip", IdSet.of(2));
+      time.sleep(Duration.ofSeconds(1));
+      flipByte(key, 0);
+      new Publisher(store, environment).publishSegment("vip", IdSet.of(3));
+      store.delete(key);
+      new Publisher(store, environment).publishSegment("vip", IdSet.of(4));
+    }
+    assertContent("vip", 4);
+  }
+
+  @Test
   void aLostOrCorruptOriginKeyIsNoRestore() {
     publisher.publishSegment("vip", IdSet.of(1));
     StoreIdentity server = startServer();
@@ -90,7 +136,7 @@ class StoreCopyTest extends StorageFixture {
         server.refreshIds();
       }
     }
-    assertThat(version).isEqualTo(5);
+    assertThat(version).isEqualTo(9);
     assertThat(server.getIds()).isEqualTo(expectedIds);
   }
 

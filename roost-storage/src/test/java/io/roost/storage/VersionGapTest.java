@@ -420,6 +420,7 @@ class VersionGapTest extends DamageFixture {
     Map<String, byte[]> backup = createBackup();
     String addressKey = listKeys("guard/origin-times/").getFirst();
     backup.put(addressKey + "0", backup.remove(addressKey));
+    listKeys("guard/origin-renewals/").forEach(backup::remove);
 
     restoreBackup(backup);
     assertThat(guard.finishRestore(false, environment)).isPresent();

@@ -2,7 +2,9 @@ package io.roost.cli.admin;
 
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.backup.Backup;
+import io.roost.storage.backup.DirectoryStore;
 import io.roost.storage.store.ObjectStore;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,6 +41,9 @@ final class BackupCommand extends AdminCommand {
     long writtenBytes;
     try (ObjectStore target = locationOptions.openLocation(location, storeOptions);
         var reporter = new TransferReporter(this::printMessage)) {
+      if (target instanceof DirectoryStore) {
+        MountTable.SYSTEM.checkMounted(Path.of(location));
+      }
       report =
           Backup.createBackup(
               store, target, StorageEnvironment.SYSTEM, options, reporter.getProgress());

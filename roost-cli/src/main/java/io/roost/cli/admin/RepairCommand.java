@@ -63,7 +63,10 @@ final class RepairCommand extends AdminCommand {
           "warning: damaged keys of the history now count as lost (%d, first %s), so loads that need them are refused, but a refused or cancelled load whose record is missing can commit; --from with a backup restores them"
               .formatted(result.lostKeys().size(), result.lostKeys().getFirst()));
     }
-    if (pointer.policy().withChanges(null, null, false, null, null).equals(SegmentPolicy.STRICTEST)) {
+    if (pointer
+        .policy()
+        .withChanges(null, null, false, null, null)
+        .equals(SegmentPolicy.STRICTEST)) {
       printMessage(
           "warning: %s has the strictest policy, which replaces a lost one; set it with `roost policy %s --max-removed-share S --retention D`, and check its other settings"
               .formatted(segment, segment));

@@ -1,8 +1,8 @@
 package io.roost.storage.admin;
 
-import io.roost.storage.metadata.CatalogEntry;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.SegmentVersion;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.store.ObjectStore;
 import java.util.Optional;
 

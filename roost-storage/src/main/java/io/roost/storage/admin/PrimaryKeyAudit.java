@@ -1,30 +1,30 @@
 package io.roost.storage.admin;
 
-import io.roost.storage.store.ObjectSummary;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
-import io.roost.storage.metadata.AbortRecord;
-import io.roost.storage.metadata.AbortFilter;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.storage.BufferLimiter;
 import io.roost.storage.StorageEnvironment;
+import io.roost.storage.metadata.AbortFilter;
+import io.roost.storage.metadata.AbortRecord;
 import io.roost.storage.metadata.HistoryKeyKind;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.UpdateMarker;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
+import io.roost.storage.store.ObjectSummary;
 import io.roost.storage.store.WriteCondition;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Finds the faults of those keys of one segment's history that no other key can rebuild: update
@@ -145,7 +145,11 @@ final class PrimaryKeyAudit {
       if (kind == HistoryKeyKind.RETENTION_MARKER) {
         markerVersion = Math.max(markerVersion, 2); // No lower marker is ever written.
       } else if (kind != HistoryKeyKind.UPDATE_IDS) {
-        losses.put(key, fault.etag().isEmpty() ? WriteCondition.IF_ABSENT : WriteCondition.ifMatch(fault.etag()));
+        losses.put(
+            key,
+            fault.etag().isEmpty()
+                ? WriteCondition.IF_ABSENT
+                : WriteCondition.ifMatch(fault.etag()));
       } else if (fault.version() < undeletedVersion) {
         markerVersion = Math.max(markerVersion, fault.version() + 1);
       } else if (store.findObject(key, environment.createRetrier()).isEmpty()) {

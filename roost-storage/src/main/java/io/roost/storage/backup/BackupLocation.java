@@ -308,7 +308,8 @@ final class BackupLocation {
         try {
           return request.get();
         } catch (StoreException failure) {
-          if ((failure.getKind() == StoreException.Kind.REJECTED || failure.isStorageFull()) && WRITES.contains(operation)) {
+          if ((failure.getKind() == StoreException.Kind.REJECTED || failure.isStorageFull())
+              && WRITES.contains(operation)) {
             hasRejectedWrite = true;
           }
           throw failure;

@@ -1,32 +1,32 @@
 package io.roost.storage.backup;
 
-import io.roost.storage.metadata.StoredPointer;
-import java.util.function.Function;
-import java.util.NavigableSet;
-import io.roost.storage.metadata.VersionGaps;
-import io.roost.storage.RestoreGuard;
-import io.roost.storage.metadata.CatalogEntry;
 import io.roost.bitmap.SegmentObject;
 import io.roost.storage.ObjectLoader;
+import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.UnreadableKeyStore;
 import io.roost.storage.admin.BackupSource;
+import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.HistoryKeyKind;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.StartRecord;
+import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.UpdateMarker;
+import io.roost.storage.metadata.VersionGaps;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.WriteCondition;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The copies of one segment in the complete backups at a location. */
@@ -114,7 +114,8 @@ public final class SegmentBackups implements BackupSource {
     private final AtomicBoolean hasWritten = new AtomicBoolean();
     private long keptVersion;
 
-    HistoryRestorer(ObjectStore store, MetadataReader metadata, Pointer pointer, CatalogEntry announced) {
+    HistoryRestorer(
+        ObjectStore store, MetadataReader metadata, Pointer pointer, CatalogEntry announced) {
       this.announced = announced;
       this.archivedVersions = metadata.listArchivedVersions(segment);
       this.store = store;

@@ -33,8 +33,8 @@ public record AbortFilter(long revision, BitSet bits) {
   }
 
   /**
-   * Returns how many aborted loads the filter proves beyond {@code loadIds}, at least. A filter that
-   * replaces a lost one proves none.
+   * Returns how many aborted loads the filter proves beyond {@code loadIds}, at least. A filter
+   * that replaces a lost one proves none.
    */
   public int countOtherLoads(Iterable<String> loadIds) {
     if (bits.equals(FULL.bits)) {

@@ -1,9 +1,9 @@
 package io.roost.storage.store;
 
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 
 /** A failed store request. Transient kinds have the code {@code store_unavailable}. */
 public final class StoreException extends RoostException {

@@ -66,9 +66,9 @@ class StoreInspectorTest extends StorageFixture {
     }
   }
 
-  /** Writing the original bytes of this key again is a restore, which verification reports. */
+  /** Writing the original bytes of these keys again is a restore, which verification reports. */
   private void confirmRewrite(String key) {
-    if (key.equals("guard/origin")) {
+    if (key.matches("guard/origin(-renewals/[0-9a-f]+)?")) {
       new RestoreGuard(store, environment.createRetrier()).confirmRestore();
     }
   }

@@ -36,7 +36,7 @@ class BackupKnownIssuesTest extends BackupFixture {
   }
 
   @Test
-  void expectedFailureABackupBelowAnUnmountedVolumeFails(@TempDir Path directory)
+  void expectedFailureABackupBelowAnUnconfiguredMountPointFails(@TempDir Path directory)
       throws IOException {
     Path mountPoint = Files.createDirectory(directory.resolve("volume"));
     Path backups = mountPoint.resolve("backups");

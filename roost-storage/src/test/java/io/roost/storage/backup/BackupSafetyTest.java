@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 
 /** A backup without errors restores whole, and no backup replaces a copy with a worse one. */
 class BackupSafetyTest extends BackupFixture {
@@ -369,6 +370,36 @@ class BackupSafetyTest extends BackupFixture {
     assertThat(createBackup(store, limited, KEEP_ONE).errors()).isEmpty();
 
     assertThat(readPointers(restoreAndVerify(location))).isEqualTo(readPointers(store));
+  }
+
+  @Test
+  void aLocationThatReportsAFullDiskAsATransientErrorIsFreedToo() {
+    ObjectStore limited = limitCapacity(location, 100_000);
+    ObjectStore minio =
+        createView(
+            limited,
+            (_, _, request) -> {
+              try {
+                return request.get();
+              } catch (StoreException failure) {
+                throw failure.getKind() == StoreException.Kind.REJECTED
+                    ? new StoreException(
+                        StoreException.Kind.UNAVAILABLE,
+                        "XMinioStorageFull",
+                        AwsServiceException.builder().statusCode(507).build())
+                    : failure;
+              }
+            });
+    createBackup(store, minio, KEEP_ONE);
+    List<ObjectSummary> expected = location.list(Blob.PREFIX);
+    var random = new Random(1);
+    for (int index = 0; index < 20; index++) {
+      publisher.publishSegment("send-" + index, IdSet.of(random.ints(4000, 0, 1 << 20).toArray()));
+    }
+
+    assertFails(ErrorCode.STORE_UNAVAILABLE, () -> createBackup(store, minio, KEEP_ONE));
+
+    assertThat(location.list(Blob.PREFIX)).isEqualTo(expected);
   }
 
   @Test

@@ -121,7 +121,8 @@ class RepairFromBackupTest extends BackupFixture {
     if (hasBackup) {
       assertThat(repairSegment(store).lostKeys()).isEmpty();
       LoadOptions cancelled = LoadOptions.DEFAULT.withLoadId("cancelled");
-      assertFails(ErrorCode.CONFLICT, () -> publisher.publishSegment("vip", IdSet.of(2), cancelled));
+      assertFails(
+          ErrorCode.CONFLICT, () -> publisher.publishSegment("vip", IdSet.of(2), cancelled));
     } else {
       assertThat(new PointerRepairer(store, environment).repairPointer("vip", null).lostKeys())
           .hasSize(1);
