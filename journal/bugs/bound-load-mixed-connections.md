@@ -27,7 +27,7 @@ Cost, counted and not timed:
 
 Commands use `StorePin` too, and fail when it refuses a connection. After their first connections they check only the origin, with one GET: most of their connections are new,
 and a store that ignores conditions rewrites the probe key, which would replace the message that says so. A corrupt origin is not pinned, because the publish replaces it.
-`restore` now creates the origin right after its mark, and refuses a store that has an origin without that mark.
+`restore` now creates the origin right after its mark, and refuses a store that has an origin without that mark. A backup location is pinned by its probe key, from its second backup on.
 
 ## Readers
 

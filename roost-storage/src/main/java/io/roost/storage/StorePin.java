@@ -94,6 +94,18 @@ public final class StorePin {
   }
 
   /**
+   * As {@link #checkOrigin}, for a backup location, which has only the probe key. A location whose
+   * first connection cannot read that key is not checked, since its creation can take two writes.
+   */
+  public boolean checkBackupLocation(KeyReader connection) {
+    if (!hasUnpinnedConnection) {
+      var _ =
+          checkConnection(key -> key.equals(PROBE_KEY) ? connection.get(key) : Optional.empty());
+    }
+    return true;
+  }
+
+  /**
    * Returns {@link #checkOrigin} for a process that creates no store. Without an origin key, it
    * checks a connection again only after another has found one.
    */

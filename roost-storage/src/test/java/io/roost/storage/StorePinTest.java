@@ -136,6 +136,19 @@ class StorePinTest extends StorageFixture {
   }
 
   @Test
+  void aBackupLocationIsIdentifiedByItsProbeKey() {
+    store.put(ConditionCheckingStore.PROBE_KEY, new byte[0], WriteCondition.NONE);
+    ObjectStore damaged = createUnreadableView(store, ConditionCheckingStore.PROBE_KEY);
+    assertThat(new StorePin().checkBackupLocation(damaged::get)).isTrue();
+    var pin = new StorePin();
+    assertThat(pin.checkBackupLocation(store::get)).isTrue();
+
+    assertRefuses(() -> pin.checkBackupLocation(createOtherStore()::get));
+    assertRefuses(() -> pin.checkBackupLocation(new InMemoryObjectStore()::get));
+    assertThat(pin.checkBackupLocation(store::get)).isTrue();
+  }
+
+  @Test
   void aReaderSwitchesAfterAnOutageOnceNoNewConnectionReachesItsStore() {
     publisher.publishSegment("a", IdSet.of(1));
     ObjectStore other = createOtherStore();

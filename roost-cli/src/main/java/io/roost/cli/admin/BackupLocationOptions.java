@@ -2,6 +2,7 @@ package io.roost.cli.admin;
 
 import io.roost.cli.options.StoreOptions;
 import io.roost.protocol.Arguments;
+import io.roost.storage.StorePin;
 import io.roost.storage.backup.DirectoryStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreLocation;
@@ -50,16 +51,23 @@ final class BackupLocationOptions {
     String accessKeyId = System.getenv("ROOST_BACKUP_ACCESS_KEY_ID");
     String secretAccessKey = System.getenv("ROOST_BACKUP_SECRET_ACCESS_KEY");
     if (accessKeyId == null && secretAccessKey == null) {
-      return parsed.open();
+      return openPinned(parsed);
     }
     if (accessKeyId == null || secretAccessKey == null) {
       throw Arguments.createError(
           "set both ROOST_BACKUP_ACCESS_KEY_ID and ROOST_BACKUP_SECRET_ACCESS_KEY, or neither");
     }
     String sessionToken = System.getenv("ROOST_BACKUP_SESSION_TOKEN");
-    return parsed
-        .withCredentials(new StoreLocation.Credentials(accessKeyId, secretAccessKey, sessionToken))
-        .open();
+    return openPinned(
+        parsed.withCredentials(
+            new StoreLocation.Credentials(accessKeyId, secretAccessKey, sessionToken)));
+  }
+
+  private static ObjectStore openPinned(StoreLocation location) {
+    return location.openWithConnectionCheck(
+        StoreLocation.DEFAULT_MAX_CONNECTIONS,
+        StoreLocation.DEFAULT_REQUEST_TIMEOUT,
+        new StorePin()::checkBackupLocation);
   }
 
   /** A backup to a mistyped URL would succeed in a directory where nobody looks for it. */

@@ -6,12 +6,14 @@ import io.roost.bitmap.IdSet;
 import io.roost.storage.StorageEnvironment;
 import io.roost.storage.admin.PointerRepairer;
 import io.roost.storage.admin.StoreInspector;
+import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.Publisher;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.ObjectSummary;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.StoreLocation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,6 +77,57 @@ class MinioBitRotTest {
     }
     repairer.repairPointer("list", null);
     assertVerifies(store);
+  }
+
+  /** The other kinds of key in {@link DamageMatrixTest} that a small store has. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pointers/list",
+        "settings/list",
+        "history/list/versions/",
+        "history/list/loads/",
+        "history/list/starts/",
+        "history/list/aborts/",
+        "catalog/head",
+        "guard/origin"
+      })
+  void aDamagedKeyOfAnyKindIsReportedAndLosesNothing(String prefix) throws IOException {
+    try (var publisher = new Publisher(store)) {
+      var _ = publisher.startLoad("list", LoadOptions.DEFAULT.withLoadId("interrupted"));
+      var _ = publisher.cancelLoad("list", "cancelled");
+      for (int id = 0; id < Pointer.MAX_HISTORY_LENGTH; id++) {
+        publisher.addIds("list", IdSet.of(id), LoadOptions.DEFAULT);
+      }
+    }
+    assertThat(createBackup(false).errors()).isEmpty();
+    List<Pointer> expected = BackupFixture.readPointers(store);
+    String key = store.list(prefix).getFirst().key();
+    invertDiskBit(store, key);
+
+    assertThat(listVerificationErrors()).isNotEmpty();
+    assertThat(createBackup(true).errors()).allMatch(error -> error.startsWith("segment list:"));
+    ObjectStore restored = openStore();
+    Restore.restoreBackup(
+        restored, location, ENVIRONMENT, Restore.Options.DEFAULT, new TransferProgress());
+    assertThat(BackupFixture.readPointers(restored)).isEqualTo(expected);
+
+    // The manual's steps for a key that the store cannot read.
+    store.delete(key);
+    var repairer = new PointerRepairer(store, ENVIRONMENT);
+    repairer.setBackup(new SegmentBackups(location, ENVIRONMENT, "list"));
+    PointerRepairer.RepairResult result = repairer.repairPointer("list", null);
+    assertThat(result.lostKeys()).isEmpty();
+    assertThat(result.pointer().history()).isEqualTo(expected.getFirst().history());
+    assertVerifies(store);
+  }
+
+  private List<String> listVerificationErrors() {
+    try {
+      return new StoreInspector(store, ENVIRONMENT).verifySegments(List.of()).errors();
+    } catch (StoreException failure) {
+      return List.of(failure.toString());
+    }
   }
 
   @Test
