@@ -40,7 +40,7 @@ public final class LoadFlags {
       description = "Skip the segment's limit on removed ids. The history records the override.")
   boolean overridePolicy;
 
-  private final LoadOrigin origin = new LoadOrigin(System.nanoTime(), false);
+  private final LoadOrigin origin = new LoadOrigin(LaunchTime.readNanos(), false);
 
   public LoadOptions createLoadOptions(String source) {
     // LoadOptions accepts these notes, because a writer sets them.

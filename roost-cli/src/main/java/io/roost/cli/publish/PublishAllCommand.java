@@ -1,5 +1,6 @@
 package io.roost.cli.publish;
 
+import io.roost.cli.options.LaunchTime;
 import io.roost.protocol.Arguments;
 import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
@@ -86,7 +87,7 @@ final class PublishAllCommand extends LoadCommand {
       description = "The largest number of concurrent loads. Default: ${DEFAULT-VALUE}.")
   int parallelism = 384;
 
-  private final long arrivalNanos = System.nanoTime();
+  private final long arrivalNanos = LaunchTime.readNanos();
   private final Queue<RoostException> errors = new ConcurrentLinkedQueue<>();
   private final AtomicInteger successCount = new AtomicInteger();
   private volatile boolean hasStoreFailed;
