@@ -83,6 +83,7 @@ final class PointerTransaction {
   private final LoadOptions options;
   private final VersionTimeline timeline;
   private final long sentNanos;
+  private final long beginNanos;
   private final long baseVersion;
   private final @Nullable SegmentVersion baseData;
 
@@ -122,6 +123,7 @@ final class PointerTransaction {
     this.options = options;
     this.timeline = publisher.timeline;
     this.sentNanos = timeline.getPendingSentNanos(observed.getPointer());
+    this.beginNanos = publisher.getNanoTime();
     this.observed = observed;
     this.segment = publisher.segment;
     this.lookup = lookup;
@@ -346,6 +348,11 @@ final class PointerTransaction {
       }
       listener.beforeSwap();
       timeline.awaitProvableOrder(sentNanos);
+      // Since a slow load read the pointer, an abort or a policy may have changed it and been
+      // undone.
+      if (publisher.getNanoTime() - beginNanos > SegmentPublisher.HEDGE_DELAY.toNanos()) {
+        checkSettings();
+      }
       options.checkCaller();
       try {
         swapPointer(notes);
@@ -435,7 +442,7 @@ final class PointerTransaction {
   }
 
   /**
-   * Fails if the CAS replaced a restored copy from before a fence or a policy change. A collector
+   * Fails if the CAS replaces a restored copy from before a fence or a policy change. A collector
    * deletes a fenced upload only if its version has no record after the fence was copied.
    */
   private void checkSettings() {

@@ -160,6 +160,36 @@ class PointerDamageTest extends DamageFixture {
   }
 
   @Test
+  void aSlowLoadWhoseCancellationWasUndoneByARestoreDoesNotCommit() {
+    assertFails(ErrorCode.CORRUPT_DATA, () -> publishBesideUndoneCancellation(ObjectKey.PREFIX));
+
+    assertThat(readPointer().getVersion()).isEqualTo(1);
+  }
+
+  /** A known issue: the compare-and-swap cannot tell the restored pointer from the original. */
+  @Test
+  void expectedFailureAStalledSwapWhoseCancellationWasUndoneByARestoreDoesNotCommit() {
+    assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> publishBesideUndoneCancellation(POINTER_KEY));
+
+    assertThat(readPointer().getVersion()).isEqualTo(2);
+  }
+
+  private void publishBesideUndoneCancellation(String stalledPrefix) {
+    publishVersions(1);
+    ObjectStore stalling =
+        stallFirstPut(
+            stalledPrefix,
+            () -> {
+              assertThat(publisher.cancelLoad("vip", "x")).isEmpty();
+              restorePointer(1);
+              time.sleep(Duration.ofSeconds(3));
+            });
+    new Publisher(stalling, environment)
+        .publishSegment(
+            "vip", IdSet.of(2), LoadOptions.DEFAULT.withLoadId("x").withStartVersion(1L));
+  }
+
+  @Test
   void restoreThatUndoesAPolicyStopsPublishing() {
     publishVersions(1);
     publisher.updatePolicy("vip", _ -> new SegmentPolicy(0, Duration.ZERO));
