@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
@@ -127,6 +128,27 @@ public final class Events {
   public Events dropSuperseded(IntToLongFunction findStamp) {
     return selectIndexes(index ->
         stamps[index] >= Math.max(getStamp(ids[index]), findStamp.applyAsLong(ids[index])));
+  }
+
+  /**
+   * Sets the {@code indexes} of the events that {@code recorded} supersedes. Its time follows the
+   * smaller of the two sizes.
+   */
+  public void markSuperseded(Events recorded, BitSet indexes) {
+    for (int id : recorded.size() < size() ? recorded.ids : ids) {
+      int found = Arrays.binarySearch(ids, id);
+      long stamp = found < 0 ? 0 : recorded.getStamp(id);
+      // An id has at most two events.
+      for (int index = Math.max(0, found - 1); index <= found + 1 && index < size(); index++) {
+        if (ids[index] == id && stamps[index] < stamp) {
+          indexes.set(index);
+        }
+      }
+    }
+  }
+
+  public Events dropIndexes(BitSet indexes) {
+    return selectIndexes(index -> !indexes.get(index));
   }
 
   public int computeChecksum() {
