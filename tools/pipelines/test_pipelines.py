@@ -251,12 +251,12 @@ def test_a_repeated_spark_run_replaces_the_parts_of_a_failed_job(
 def test_a_repeated_spark_run_leaves_the_parts_of_a_running_job(
     client: roost.Client, spark: SparkSession, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    directory = str(tmp_path / "run")
+    directory = f"file://{tmp_path}//run_id=17"
     write_parquet = DataFrameWriter.parquet
 
     def fail_job(writer: DataFrameWriter, path: str) -> None:
         write_parquet(writer, path)
-        next(Path(path).glob("*.parquet")).unlink()
+        next(Path(path.removeprefix("file://")).glob("*.parquet")).unlink()
         raise OSError("the job failed")
 
     def write_beside_repeat(writer: DataFrameWriter, path: str) -> None:

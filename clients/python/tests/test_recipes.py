@@ -301,6 +301,35 @@ def test_an_invalid_kafka_event_holds_up_no_other(
     assert "of id 20" in str(errors[ahead])
 
 
+@pytest.mark.parametrize("code", ["version_expired", "invalid_argument"])
+def test_expired_kafka_events_take_few_requests(kafka_recipe: dict[str, Any], code: str) -> None:
+    messages = [create_message(id, START_TIME + timedelta(seconds=id)) for id in range(1024)]
+    applied_ids: list[int] = []
+
+    def publish_events(_segment: str, events: list[roost.Event], source: str) -> None:
+        if events[0].id < 700:
+            raise roost.RoostError(code, "as_of is older than the kept updates of opted-out")
+        applied_ids.extend(event.id for event in events)
+
+    client = Mock(**{"publish_events.side_effect": publish_events})
+    errors = dict(kafka_recipe["apply_messages"](client, messages))
+
+    assert errors.keys() == set(messages[:700])
+    assert sorted(applied_ids) == list(range(700, 1024))
+    assert client.publish_events.call_count <= 21
+
+
+@pytest.mark.parametrize(("fraction", "microsecond"), [(".12", 120_000), (".123456789", 123_456)])
+def test_a_kafka_event_may_have_any_fraction(
+    kafka_recipe: dict[str, Any], fraction: str, microsecond: int
+) -> None:
+    event = kafka_recipe["parse_event"](
+        create_message(1, f"2027-01-09t08:15:00{fraction}z").value()
+    )
+
+    assert event.as_of == datetime(2027, 1, 9, 8, 15, 0, microsecond, timezone.utc)
+
+
 @plain_only
 def test_a_list_without_event_time_ends_the_kafka_consumer(
     client: roost.Client, kafka_recipe: dict[str, Any]
@@ -322,6 +351,7 @@ def test_the_kafka_consumer_joins_its_callers_group_and_skips_no_offset(
     (settings,) = consumer_type.call_args.args
     assert settings == {
         "group.id": "staging",
+        "max.poll.interval.ms": 3_600_000,
         "enable.auto.commit": False,
         "auto.offset.reset": "error",
     }
