@@ -21,6 +21,7 @@ import io.roost.storage.VirtualThreads;
 import io.roost.storage.publish.OutcomeUnknownException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -33,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class WriterApi {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterApi.class);
   private static final Principal ANONYMOUS = new Principal("", Map.of());
+  private static final List<String> PROBE_PATHS = List.of("/healthz", "/readyz");
   private static final Map<String, String> PARAMETERS_BY_OPTION =
       Map.ofEntries(
           Map.entry("--allow-empty", "allow_empty=true"),
@@ -96,7 +98,7 @@ final class WriterApi {
       var parameters = new QueryParameters(request.uri());
       Principal principal = ANONYMOUS;
       String selectedId = null;
-      if (!List.of("/healthz", "/readyz").contains(parameters.getPath())) {
+      if (!PROBE_PATHS.contains(parameters.getPath())) {
         forwardedTokens.restoreToken(request, caller.getLocalAddress());
         principal = token.authenticate(request);
         if (storeIdentity.isPending() && parameters.getPath().startsWith("/v1/")) {
@@ -134,7 +136,10 @@ final class WriterApi {
     SegmentRequest call =
         endpoints.matchRequest(request, parameters, body, caller, currentPrincipal);
     if (call == null) {
-      VirtualThreads.startThread(() ->
+      // A probe does not block, and a new thread would wait for those of all earlier requests.
+      Executor executor =
+          PROBE_PATHS.contains(parameters.getPath()) ? Runnable::run : VirtualThreads::startThread;
+      executor.execute(() ->
           responder.accept(
               createResponse(
                   () -> serveMonitoring(request.method(), parameters.getPath(), principal))));

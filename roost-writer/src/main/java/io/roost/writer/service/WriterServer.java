@@ -90,7 +90,13 @@ public final class WriterServer implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .handler(limiter)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel server) {
+                    server.pipeline().addLast(limiter, new ConnectionScheduler());
+                  }
+                })
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
