@@ -258,8 +258,11 @@ public final class SegmentLoader {
       boolean isQueued,
       ReadListener reservation) {
     LoadOptions options = request.options().withDryRun();
-    LoadOptions started = publisher.startLoad(request.segment(), options);
     boolean neverConflicts = change.removed() == null || request.asOf() != null;
+    LoadOptions started =
+        neverConflicts
+            ? publisher.startLoad(request.segment(), options)
+            : publisher.startRemoval(request.segment(), options);
     PendingUpdate pending =
         options.baseVersion() == null && (neverConflicts || isQueued)
             ? publisher.beginUpdate(request.segment(), neverConflicts ? options : started)

@@ -331,6 +331,26 @@ class SegmentLoaderTest {
   }
 
   @Test
+  void aDryRunNeedsAStartVersionIfItsLoadDoes() {
+    publisher.addIds("a", IdSet.of(5), LoadOptions.DEFAULT);
+    LoadOptions named = LoadOptions.DEFAULT.withLoadId("x");
+    var removal = new SegmentChange.Update(null, createSource("5"));
+
+    for (LoadRequest request :
+        List.of(
+            new LoadRequest("a", removal, named, null),
+            new LoadRequest("a", replaceWith("1"), named.withAllowRemovals(true), null))) {
+      assertFails(
+          () -> loader.previewSegment(request, false),
+          ErrorCode.PRECONDITION_REQUIRED,
+          "--start-version");
+      assertFails(
+          () -> loader.publishSegment(request), ErrorCode.PRECONDITION_REQUIRED, "--start-version");
+    }
+    assertThat(previewChange(removal, named.withStartVersion(2L)).refusal()).isNull();
+  }
+
+  @Test
   void aWaitInTheQueueTimesOut() {
     var queues = new SegmentQueues(publisher, Duration.ZERO);
     Supplier<VersionRecord> load = () -> publisher.publishSegment("a", IdSet.of(5));

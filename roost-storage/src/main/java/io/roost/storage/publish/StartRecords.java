@@ -61,9 +61,11 @@ final class StartRecords {
         publisher.environment,
         () -> {
           Optional<StartRecord> stored = readRecord(key);
-          if (stored.isEmpty() && !isDryRun) {
+          if (stored.isEmpty()) {
             Optional.ofNullable(beforeWrite).ifPresent(Runnable::run);
-            publisher.store.put(key, content, WriteCondition.IF_ABSENT);
+            if (!isDryRun) {
+              publisher.store.put(key, content, WriteCondition.IF_ABSENT);
+            }
           }
           return stored.orElse(offered);
         });

@@ -39,10 +39,14 @@ final class Preconditions {
    */
   LoadOptions checkLoad(SegmentRequest request, LoadOptions options, boolean isReplacement) {
     Long base = options.baseVersion();
-    if (options.startVersion() != null
-        || (base != null && base > 0)
-        || request.getFlag("dry_run")) {
+    if (options.startVersion() != null || (base != null && base > 0)) {
       return options;
+    }
+    // A dry run needs no start version, even where its load id would need one.
+    if (request.getFlag("dry_run")) {
+      return options.hasStartRecord() && base == null
+          ? options.withStartVersion(publisher.readVersion(request.segment()))
+          : options;
     }
     // The event time orders the load, and a second copy changes nothing.
     if (request.getAsOf() != null && base == null) {
@@ -76,11 +80,14 @@ final class Preconditions {
     Long base = options.baseVersion();
     boolean hasOnlyEventTime =
         request.getAsOf() != null && options.startVersion() == null && base == null;
-    if (options.loadId() != null || request.getFlag("dry_run") || hasOnlyEventTime) {
+    if (options.loadId() != null || hasOnlyEventTime) {
       return options;
     }
     if (options.startVersion() != null || (base != null && base > 0)) {
       return deriveLoadId(request, options);
+    }
+    if (request.getFlag("dry_run")) {
+      return options;
     }
     LoadOptions creation = deriveLoadId(request, options.withStartVersion(0L));
     checkCreation(request, creation, publisher.readPointer(request.segment()));

@@ -31,10 +31,7 @@ final class Refusals {
    */
   <T> T runLoad(
       SegmentRequest request, String query, LoadOptions options, Function<LoadOptions, T> load) {
-    if (request.getFlag("dry_run")) {
-      return load.apply(options);
-    }
-    String text = request.head().method() + " " + request.head().uri() + "\n" + query;
+    String text = SegmentRequest.describeLoad(request.head()) + query;
     LoadOptions identified =
         options.withRequestKey(
             HexFormat.of()
@@ -42,7 +39,7 @@ final class Refusals {
     try {
       return load.apply(identified);
     } catch (RoostException failure) {
-      if (!needsRecord(request, failure, !query.isEmpty())) {
+      if (request.getFlag("dry_run") || !needsRecord(request, failure, !query.isEmpty())) {
         throw failure;
       }
       var winner = publisher.refuseLoad(request.segment(), identified, failure);

@@ -151,7 +151,7 @@ final class SegmentEndpoints {
     }
     parameters.allowOnly(route.parameterNames());
     MessageDigest digest = BodyDigests.createDigest("SHA-256");
-    digest.update((head.method() + " " + head.uri() + "\n").getBytes(UTF_8));
+    digest.update(SegmentRequest.describeLoad(head).getBytes(UTF_8));
     var content = new DigestInputStream(BodyDigests.verifyBody(head.headers(), body), digest);
     content.on(parameters.getOptional("load_id") == null);
     return new SegmentRequest(

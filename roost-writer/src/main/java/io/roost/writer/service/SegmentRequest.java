@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.roost.protocol.Arguments;
+import io.roost.protocol.Ids;
 import io.roost.protocol.Principal;
 import io.roost.protocol.Right;
 import io.roost.server.AccessToken;
@@ -17,9 +18,13 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,7 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
  * A request whose segment name and parameter names are valid.
  *
  * @param resourceId the rest of the path after the route's fixed part, such as a load id
- * @param digest covers the method, the URI and the bytes that have been read from {@code body}
+ * @param digest covers {@link #describeLoad} and the bytes that have been read from {@code body}
  * @param principal the token's name and rights when the request arrived
  * @param currentPrincipal follows the token file, and throws once the token is removed or the store
  *     id has changed. Thread-safe.
@@ -48,6 +53,23 @@ record SegmentRequest(
   private static final int MAX_SMALL_UPDATE_LENGTH = 16 << 10;
   static final int MAX_JSON_LENGTH = 384 << 10;
   static final int MAX_FORWARDED_LENGTH = 1 << 20;
+
+  /** An event has 8 tokens. Without a limit, the tree of a body can take 25 times its length. */
+  private static final JsonMapper JSON =
+      new JsonMapper(
+          JsonFactory.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxTokenCount(10L * Ids.MAX_BATCH_SIZE).build())
+              .build());
+
+  private static final Pattern DRY_RUN_PARAMETER =
+      Pattern.compile("(?<=[?&])dry_run=true&|[?&]dry_run=true$", Pattern.CASE_INSENSITIVE);
+
+  /** Returns the text that identifies a load. A dry run has that of the load that it previews. */
+  static String describeLoad(HttpRequest head) {
+    return head.method() + " " + DRY_RUN_PARAMETER.matcher(head.uri()).replaceFirst("") + "\n";
+  }
 
   /** Throws unless the token still exists, and allows the route and the parameters. */
   void checkRights() {
@@ -181,10 +203,14 @@ record SegmentRequest(
 
   JsonNode readJsonBody(int maxLength) {
     try {
-      return JsonMapper.shared()
-          .reader()
-          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .readTree(readBody(maxLength));
+      return JSON.readTree(readBody(maxLength));
+    } catch (StreamConstraintsException failure) {
+      throw Arguments.createError(
+          "The body's JSON is too large: "
+              + failure.getOriginalMessage()
+              + (route.kind() == Route.Kind.EVENTS
+                  ? ". Send at most " + Ids.MAX_BATCH_SIZE + " events"
+                  : ""));
     } catch (JacksonException failure) {
       throw Arguments.createError("The body is not valid JSON: " + failure.getOriginalMessage());
     }

@@ -203,18 +203,42 @@ class SegmentEndpointsTest {
         .isEqualTo("conflict");
   }
 
-  /** A known issue: the inner assertion is the promise. */
+  @ParameterizedTest
+  @ValueSource(strings = {"load_id=x&start_version=1", "start_version=1"})
+  void aDryRunOfARefusedLoadHasTheOutcomeOfTheLoad(String parameters) {
+    String body = "{\"q\":\"a OR b\"}";
+    List<String> previews = List.of("dry_run=true&" + parameters, parameters + "&dry_run=True");
+    sendRequest("POST a/freeze?" + parameters, body);
+    publisher.publishSegment("b", IdSet.of(4));
+
+    JsonNode refusal = sendRequest("POST a/freeze?" + parameters, body);
+    assertThat(refusal.path("code").asString()).isEqualTo("segment_not_found");
+    assertThat(previews)
+        .map(query -> sendRequest("POST a/freeze?" + query, body))
+        .containsOnly(refusal);
+  }
+
   @Test
-  void expectedFailureDryRunOfARefusedLoadIdHasTheOutcomeOfTheLoad() {
+  void aRefusedDryRunBindsNoLoadAndNeedsNoStartVersion() {
     String request = "POST a/freeze?load_id=x&start_version=1";
     String body = "{\"q\":\"a OR b\"}";
-    sendRequest(request, body);
+    assertThat(sendRequest(request + "&dry_run=true", body).path("code").asString())
+        .isEqualTo("segment_not_found");
     publisher.publishSegment("b", IdSet.of(4));
-    JsonNode preview = sendRequest(request + "&dry_run=true", body);
+    assertThat(sendRequest(request, body).path("version").asInt()).isEqualTo(2);
 
-    assertThat(sendRequest(request, body).path("code").asString()).isEqualTo("segment_not_found");
-    assertThatThrownBy(() -> assertThat(preview.has("code")).isTrue())
-        .isInstanceOf(AssertionError.class);
+    publisher.addIds("a", IdSet.of(9), LoadOptions.DEFAULT);
+    assertThat(sendRequest("PUT a?mode=remove&load_id=y&dry_run=true", "9").path("removed").asInt())
+        .isOne();
+  }
+
+  @Test
+  void anEventsBodyOfManyValuesIsRefusedBeforeItsTreeIsBuilt() {
+    // The syntax error at its end is never reached.
+    JsonNode refusal = sendRequest("POST a/events", "{\"events\": [" + "{},".repeat(60_000) + "?");
+
+    assertThat(refusal.path("code").asString()).isEqualTo("invalid_argument");
+    assertThat(refusal.path("message").asString()).contains("at most 10000 events");
   }
 
   /** A known issue: the version record keeps the load id after the update's ids are erased. */
