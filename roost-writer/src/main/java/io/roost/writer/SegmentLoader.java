@@ -198,19 +198,14 @@ public final class SegmentLoader {
 
   /** Queues a rollback with the segment's updates. */
   public VersionRecord rollBackSegment(String segment, long version, LoadOptions options) {
-    return publishAfterUpdates(
-        segment,
-        options,
+    LoadOptions started = publisher.startRemoval(segment, options);
+    Function<Load, VersionRecord> publish =
         load -> {
           try (MemoryBudget.Reservation reservation = budget.createReservation()) {
             return load.publishRollback(version, reservation::reserveRewrite);
           }
-        });
-  }
-
-  /** Queues a deletion with the segment's updates. */
-  public VersionRecord deleteSegment(String segment, LoadOptions options) {
-    return publishAfterUpdates(segment, options, Load::publishTombstone);
+        };
+    return queues.runLoad(segment, () -> publisher.publishAfterUpdates(segment, started, publish));
   }
 
   /** Returns the number of loads that wait for earlier loads of their segment. */
@@ -325,12 +320,6 @@ public final class SegmentLoader {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private VersionRecord publishAfterUpdates(
-      String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
-    LoadOptions started = publisher.startRemoval(segment, options);
-    return queues.runLoad(segment, () -> publisher.publishAfterUpdates(segment, started, publish));
   }
 
   private static UpdateInput readUpdate(

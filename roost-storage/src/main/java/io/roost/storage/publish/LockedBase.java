@@ -118,6 +118,7 @@ final class LockedBase implements AutoCloseable {
           @Override
           public void beforeSwap() {
             StorageEnvironment.joinFuture(deferredRead);
+            publisher.awaitDeletions();
           }
 
           @Override

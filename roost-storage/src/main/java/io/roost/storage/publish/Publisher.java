@@ -202,10 +202,9 @@ public final class Publisher implements AutoCloseable {
   }
 
   /**
-   * Runs the rollback or deletion {@code publish} so that a stream of updates cannot starve it. It
-   * takes the updates' advisory lock, and unless {@code options} name a base, it is repeated on
-   * newer bases while only updates follow its start version. A rollback applies those updates
-   * again, and a deletion conflicts with them.
+   * Runs the rollback {@code publish} so that a stream of updates cannot starve it. It takes the
+   * updates' advisory lock, and unless {@code options} name a base, it is repeated on newer bases
+   * while only updates follow its start version. It applies those updates again.
    */
   public VersionRecord publishAfterUpdates(
       String segment, LoadOptions options, Function<Load, VersionRecord> publish) {
@@ -223,7 +222,7 @@ public final class Publisher implements AutoCloseable {
 
   /** Publishes a tombstone version. The segment's policy treats that as removing every id. */
   public VersionRecord deleteSegment(String segment, LoadOptions options) {
-    return beginLoad(segment, startRemoval(segment, options)).publishTombstone();
+    return getSegment(segment).deleteSegment(options);
   }
 
   /** Publishes a copy of the retained {@code version}, with the updates after the load's start. */

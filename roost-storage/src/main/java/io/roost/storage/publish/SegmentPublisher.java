@@ -22,10 +22,13 @@ import io.roost.storage.metadata.TokenNames;
 import io.roost.storage.metadata.VersionRecord;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -60,6 +63,8 @@ final class SegmentPublisher {
   private final Semaphore unsharedReads = new Semaphore(MAX_UNSHARED_READ_COUNT);
 
   private final SingleFlight startRead = new SingleFlight();
+
+  private final Queue<CompletableFuture<Boolean>> activeDeletions = new ConcurrentLinkedQueue<>();
 
   /** The result of the last {@code startRead}. It is not verified. */
   private volatile Pointer startPointer;
@@ -220,6 +225,26 @@ final class SegmentPublisher {
         return lookup.withCommitted(record);
       }
     }
+  }
+
+  /**
+   * Conflicts with any version after the start, so it waits for no update. Instead this process's
+   * updates wait for it before their swaps.
+   */
+  VersionRecord deleteSegment(LoadOptions options) {
+    var isDone = new CompletableFuture<Boolean>();
+    activeDeletions.add(isDone);
+    try {
+      return beginLoad(startLoad(options, true)).publishTombstone();
+    } finally {
+      isDone.complete(true);
+      activeDeletions.removeIf(CompletableFuture::isDone);
+    }
+  }
+
+  /** Waits for the deletions that have begun, but not for later ones. */
+  void awaitDeletions() {
+    List.copyOf(activeDeletions).forEach(CompletableFuture::join);
   }
 
   VersionRecord publishAfterUpdates(LoadOptions requested, Function<Load, VersionRecord> publish) {

@@ -14,7 +14,9 @@ import io.roost.storage.store.WriteCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,21 +188,37 @@ class UpdateRulesTest extends StorageFixture {
     assertContent("a", 7);
   }
 
-  /** A known issue: the inner assertion is the promise. */
   @Test
-  void expectedFailureRepeatedDeletionSucceedsBesideAStreamOfAdditions() {
+  void aDeletionPrecedesTheUncommittedAdditionsOfItsProcess() {
+    var target = new AtomicReference<Publisher>();
+    var addition = new FutureTask<>(() -> target.get().addIds("a", IdSet.of(3), DEFAULT));
+    var thread = new Thread(addition);
+    Runnable startAddition =
+        () -> {
+          thread.start();
+          while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+        };
+    target.set(new Publisher(stallFirstPut("pointers/", startAddition), environment));
+
+    assertThat(target.get().deleteSegment("a", FROM_VERSION_1).version()).isEqualTo(2);
+
+    assertThatThrownBy(addition::get).hasMessageContaining("was deleted at version 2");
+  }
+
+  /** P11 allows no other outcome: see journal/bugs/deletion-starves.md. */
+  @Test
+  void aDeletionNeverPassesAnAdditionThatFollowsItsStart() {
     var nextId = new AtomicInteger(3);
     Runnable addition = () -> publisher.addIds("a", IdSet.of(nextId.getAndIncrement()), DEFAULT);
     for (int attempt = 0; attempt < 10; attempt++) {
       var stalled = new Publisher(stallFirstPut("pointers/", addition), environment);
       LoadOptions options = DEFAULT.withStartVersion(publisher.readPointer("a").getVersion());
-      assertFails(
-          ErrorCode.CONFLICT,
-          () -> stalled.publishAfterUpdates("a", options, Load::publishTombstone));
+      assertFails(ErrorCode.CONFLICT, () -> stalled.deleteSegment("a", options));
     }
 
-    assertThatThrownBy(() -> assertThat(publisher.readPointer("a").getData()).isNull())
-        .isInstanceOf(AssertionError.class);
+    assertContent("a", IntStream.rangeClosed(1, 12).toArray());
   }
 
   @Test

@@ -172,7 +172,8 @@ final class LoadEndpoints {
   }
 
   Map<String, ?> deleteSegment(SegmentRequest request) {
-    return runLoadWithoutBody(request, options -> loader.deleteSegment(request.segment(), options));
+    return runLoadWithoutBody(
+        request, options -> publisher.deleteSegment(request.segment(), options));
   }
 
   Map<String, ?> rollBackSegment(SegmentRequest request) {
