@@ -11,8 +11,12 @@ Found by an independent model tester, on 932d20be.
 **Rejected.** A digest of the request alone, for all dated loads: the replay of a list's events after its deletion would be acknowledged and not applied. That is why the undated version is part of the id.
 Status 428 would have broken a documented request.
 
-**Remainder.** The Python client gives each call its own load id, so a job that runs again still unites two results. Omitting that id was assessed and not built: the client could no longer cancel a failed call, or name it in `OutcomeUnknownError`.
+**Other load ids.** The Python client gives each call its own load id, so a job that ran again still united two results, as did a freeze with a base. Now a freeze whose time is that of the segment's latest replacement
+searches the replacements since then for one with its query. If it finds one, it publishes the base unchanged, with that version's `source_versions`. The search runs on the base of the compare-and-swap, so it holds for concurrent freezes too.
+It needs no new note, and so covers the versions of earlier releases. A freeze that a repair has undone, or whose record is lost, applies again.
 
-**Test.** `SegmentEndpointsTest.aResentDatedFreezeIsOneLoadUntilADeletion`. The fault test repeats freezes of an operand that keeps changing.
+Omitting the client's id was rejected, because it could no longer cancel a failed call. So was `conflict` for the second run, which would fail an ordinary retry of a job. If the second result won, the set would depend on the order of delivery.
 
-**Cost.** A guard's refusal now binds the identical freeze, so another try needs a load id, another time or an override.
+**Test.** `SegmentEndpointsTest.aResentDatedFreezeIsOneLoadUntilADeletion` and `aDatedFreezeKeepsItsFirstResultUnderAnotherLoadId`. The fault test repeats freezes of an operand that keeps changing.
+
+**Cost.** A guard's refusal now binds the identical freeze, so another try needs a load id, another time or an override. A repeat under another load id writes one more version, and to read newer operands it needs a later time.

@@ -22,5 +22,5 @@ ticket would keep it long for as long as the segment is contended. Extending aft
 
 **Tests.** `UpdateStarvationTest`.
 
-**Cost.** One GET when a ticket times out, and a new advisory key. A slow load uploads three times before it wins. One whose attempt takes over 50 s still loses
-to a stream, and a writer of b050df6 ignores extensions.
+**Cost.** One GET when a ticket times out, and a new advisory key. A slow load uploads three times before it wins. A writer of b050df6 ignores extensions.
+The cap of 50 s was [a bug of its own](slow-load-starves.md).

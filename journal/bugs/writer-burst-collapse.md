@@ -10,7 +10,7 @@ Each rewrite is now charged a least share of that budget, which allows 32 for ea
 | A permit for each core around the chunk loops | The encoding is interleaved with the upload, so a permit would be held during I/O. |
 | Admit a limited number of busy segments | A segment that is always busy would never give up its turn. |
 
-In one run of the tester's script on a busy machine, all 4,000 were acknowledged. One `/healthz` probe still got no answer in 30 s, so [that issue](writer-burst-delays-healthz.md) stays open.
+In one run of the tester's script on a busy machine, all 4,000 were acknowledged. One `/healthz` probe still got no answer in 30 s, which had [another cause](writer-burst-delays-healthz.md).
 
 Cost: in a burst, an opt-out list's commit waits behind those of other segments. A writer with one core commits fewer small versions a second than before: at 100 additions a second to 400 segments, a tester saw a median of 4.7 s instead of 1.3 s, in one noisy run.
 

@@ -1,25 +1,29 @@
-# A burst of requests delays a writer's `/healthz` (open)
+# A burst of requests delayed a writer's `/healthz`
 
-Found by an independent model tester. Reproduced with the writer, the store and the callers on the same four cores.
+Found by an independent model tester: 2,000 to 9,000 additions at once delayed probes by 4-23 s.
 
-| One-id additions at once, to a new writer | Slowest probe | Resets |
-| --- | --- | --- |
-| 2,000 over TLS | 8-13 s | 0 |
-| 9,000 over TLS | 17-23 s | 0 and 5% |
-| 2,000 in plain HTTP | 4-8 s | 0 |
-| 9,000 in plain HTTP | 10-15 s | 0 |
+**Reproduction.** 4,000 additions reach a new writer on two cores within a second. The store and the callers have a core each. A probe starts every second, without waiting for the last.
 
-No probe failed within its 60 s. At most two of a run took over 5 s, and the chart restarts a pod after six.
+**Cause.** The probe's connection waited in the kernel's accept queue, behind the whole burst. The event loop accepted one connection in each iteration, and `/proc` showed it runnable
+but without a core for 75-90% of the time, beside up to 118 carrier threads. With TLS, it also needs about 5 ms for each handshake.
 
-**Cause.** It is not TLS. A profile shows the CPU time in the store requests of the loads' threads, and few samples of the event loop. What the loop waits for
-was not found. The resets may be [idle connections over the limit](closed-without-refusal.md) or handshake timeouts; that was not confirmed.
+**Fix.** `ConnectionScheduler` accepts everything that the connection limit allows, and each iteration starts the oldest and the newest connection. Probes are answered on the event loop.
 
-**Failed attempt.** Answering `/healthz` on the event loop instead of a virtual thread changed nothing.
+| Burst | Probes over 5 s in FIFO order | With the fix | The second slowest |
+| --- | --- | --- | --- |
+| 4,000 of 15 KiB, plain | 30 of 78 | 1 of 70 | 1.2 s |
+| 4,000 of one id, TLS | 51 of 59 | 1 of 58 | 0.8 s |
+| 9,000 of one id, TLS | Not run | 34 of 67 | 60 s |
 
-**Test.** None, because the delay depends on the machine's speed.
+Each is one run. The one slow probe arrived in the middle of the burst, and the chart restarts a pod only after six.
 
-**A related limit.** 300 *identical* additions a second without load ids overloaded the same set-up, also on 11b557a: 44% got 429. Each one that finds
-another's marker makes several more requests, including a verified read of the pointer.
+**Failed attempts.** Answering `/healthz` on the event loop changes nothing alone. The first version of the scheduler set Netty's `maxMessagesPerRead`, and gave the FIFO column above:
+the epoll transport stops after one accept whatever that is. An earlier search with one probe at a time and a CPU profile missed the cause, because a thread that waits for a core has no samples.
 
-**After [the markers were deleted](../decisions/write-preconditions.md).** That limit is gone with them. Additions with load ids in plain HTTP, from one asyncio caller, did not reproduce the
-long delay in either build. The slowest probe of 2,000 at once took 1.5 and 1.8 s on 0cd6bf2, and 1.0 and 1.6 s afterwards. With 9,000 it took 2.2 and 1.2 s, and 26% and 37% got 429. TLS was not measured again.
+**Rejected.** Bounding the carriers would help plain HTTP only, and readers share that pool. Strict LIFO order starves old connections under sustained overload. A port for probes is a new feature.
+
+**Remainder.** Beyond the limit of 6,144 connections, the writer refuses 256 at a time and leaves the others in the kernel's queue. Over TLS each refusal needs a handshake, so probes still wait.
+
+**Cost.** In a burst, requests are served out of their order of arrival, which was never promised.
+
+**Test.** `ConnectionSchedulerTest`.
