@@ -8,6 +8,7 @@ import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.UpdateMarker;
+import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoreRetrier;
 import io.roost.storage.store.WriteCondition;
@@ -80,6 +81,11 @@ final class IdIndexWriter {
         versions -> {
           IdIndexBlock.Content block = IdIndexBlock.encodeBlock(versions);
           retrier.run(() -> store.put(block.key(), block.bytes(), WriteCondition.NONE));
+          // An expiry raises the marker before it lists the blocks, so it may have missed this one.
+          VersionRecord first = versions.getFirst().record();
+          if (first.version() < UpdateMarker.FIRST_KEPT.readVersion(metadata, first.segment())) {
+            retrier.run(() -> store.delete(block.key()));
+          }
           return true;
         });
   }

@@ -441,6 +441,17 @@ class LifetimeTest extends UpdateFixture {
     }
   }
 
+  @Test
+  void anIndexBlockThatIsWrittenAfterTheExpiryOfItsIdsIsErased() {
+    IntStream.range(0, 270).forEach(this::addId);
+    var stalled = stallFirstPut("history/list/ids/1-", () -> collectAfter(PAST_RETENTION));
+
+    new IdIndexWriter(stalled, environment).writeBlocks(metadata.readPointer("list").toCatalogEntry());
+
+    assertThat(listKeys("history/list/ids/"))
+        .containsExactly("history/list/ids/first-undeleted-version");
+  }
+
   /** No collection runs while the clocks are shifted. */
   private void addIdWithShiftedClocks(int storeDays, int publisherDays) {
     collectAfter(Duration.ofDays(200));
