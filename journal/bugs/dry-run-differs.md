@@ -9,6 +9,8 @@ A known issue with two causes.
 
 Over HTTP, a dry run is documented to need no start version, so it gets the current one. It matches a recorded refusal only if its other parameters are the load's, in the same order.
 
+The first test also showed that each repeat of a refused request stored its message with one more "was already refused" in front. That is fixed too.
+
 **Cost.** A command's dry run can now exit with 2, where its load would. The dry run of a request that has published shows no change, as its repeat makes none.
 
 **Tests.** `SegmentEndpointsTest.aDryRunOfARefusedLoadHasTheOutcomeOfTheLoad` and `aRefusedDryRunBindsNoLoadAndNeedsNoStartVersion`, and `SegmentLoaderTest.aDryRunNeedsAStartVersionIfItsLoadDoes`.

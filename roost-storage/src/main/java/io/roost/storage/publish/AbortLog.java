@@ -74,12 +74,16 @@ final class AbortLog {
 
   /** Returns the record of {@code refusal}, whose message is for later attempts. */
   static AbortRecord createRefusal(String loadId, String request, RoostException refusal) {
+    String prefix =
+        "load id %s was already refused with these parameters and this input, so another try needs a new load id. The reason was: "
+            .formatted(loadId);
+    // A writer records the refusal of a repeat again, which has the prefix already.
+    String message = refusal.getMessage();
     return new AbortRecord(
         loadId,
         request,
         refusal.getCode(),
-        "load id %s was already refused with these parameters and this input, so another try needs a new load id. The reason was: %s"
-            .formatted(loadId, refusal.getMessage()));
+        message.startsWith(prefix) ? message : prefix + message);
   }
 
   /**

@@ -446,7 +446,8 @@ class LifetimeTest extends UpdateFixture {
     IntStream.range(0, 270).forEach(this::addId);
     var stalled = stallFirstPut("history/list/ids/1-", () -> collectAfter(PAST_RETENTION));
 
-    new IdIndexWriter(stalled, environment).writeBlocks(metadata.readPointer("list").toCatalogEntry());
+    new IdIndexWriter(stalled, environment)
+        .writeBlocks(metadata.readPointer("list").toCatalogEntry());
 
     assertThat(listKeys("history/list/ids/"))
         .containsExactly("history/list/ids/first-undeleted-version");
