@@ -18,8 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,10 +89,14 @@ class AddressReuseTest {
   void readerOpensItsPortAndRegistersOnlyWhenItHasLoadedTheCatalog() {
     HostPort address = reserveAddress();
     var violations = new ConcurrentLinkedQueue<String>();
-    var hasReadHead = new AtomicBoolean();
+    // Every read of the head is held until then, which is within the timeout of the first poll.
+    var releaseNanos = new CompletableFuture<Long>();
     fleet.storeHook =
         key -> {
-          if (key.equals(CatalogHead.KEY) && !hasReadHead.getAndSet(true) && isOpen(address)) {
+          if (key.equals(CatalogHead.KEY)) {
+            releaseNanos.complete(System.nanoTime() + 1_000_000_000);
+          }
+          if (key.equals(CatalogHead.KEY) && opensBefore(address, releaseNanos.join())) {
             violations.add("the port opened before the catalog was read");
           } else if (key.startsWith("members/v1/") && !isOpen(address)) {
             violations.add("the reader registered before its port opened");
@@ -100,7 +105,7 @@ class AddressReuseTest {
 
     startReader(fleet, address);
 
-    assertThat(hasReadHead).isTrue();
+    assertThat(releaseNanos).isCompleted();
     assertThat(violations).isEmpty();
   }
 
@@ -111,6 +116,16 @@ class AddressReuseTest {
           throw new StoreException(StoreException.Kind.THROTTLED, "the store is unavailable");
         };
     assertThat(isOpen(fleet.createReader(createSettings(reserveAddress())).getAddress())).isTrue();
+  }
+
+  private static boolean opensBefore(HostPort address, long deadlineNanos) {
+    while (System.nanoTime() - deadlineNanos < 0) {
+      if (isOpen(address)) {
+        return System.nanoTime() - deadlineNanos < 0;
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+    return false;
   }
 
   private static boolean isOpen(HostPort address) {

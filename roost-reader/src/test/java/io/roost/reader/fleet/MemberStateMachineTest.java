@@ -262,10 +262,10 @@ final class MemberStateMachineTest {
     assertThat(contestLease(/* answersProbes= */ true)).isEqualTo(Registration.of(PEER));
   }
 
-  /** Each of eight peers reports once in 4 s, as when every other report times out. */
+  /** Each of twelve peers reports once in 6 s, as when two of three reports time out. */
   @Test
   void aPlannerKeepsItsLeaseWhileReportsAreLate() {
-    List<Member> peers = startPlanning(/* peerCount= */ 8);
+    List<Member> peers = startPlanning(/* peerCount= */ 12);
     for (int attempt = 0; attempt < 60; attempt++) {
       var _ = sendReport(peers.get(attempt % peers.size())).resultNow();
       tryTakeLease(PEER);
