@@ -1,3 +1,3 @@
-# One large batch can still move a replica (open)
+# One large batch can still move a replica
 
-Found by an independent model tester. [fetches-after-outage.md](fetches-after-outage.md) has the cause, the state of the fix and its tests.
+Found by an independent model tester. [fetches-after-outage.md](fetches-after-outage.md) has the cause, the fix and its tests.

@@ -247,19 +247,43 @@ class FleetUpdatesTest {
   @Test
   void reportsBatchesOnlyFromTheThirdReportThatHasAny() {
     SegmentVersion version = addObject("batches", 1_000_000);
-    int[] ids = Arrays.copyOf(IDS, 500);
-    assertThat(fixture.checkId(version, ids[499])).isTrue();
-    BatchProber prober = fixture.cache.createProber();
+    assertThat(fixture.checkId(version, IDS[499])).isTrue();
     List<Integer> counts = new ArrayList<>();
     for (int report = 0; report < 4; report++) {
-      prober.probeIds(version, ids, ids.length, new byte[ids.length], /* isBatch= */ true);
-      assertThat(fixture.checkId(version, ids[0])).isTrue();
-      fixture.runTicks(4);
-      CompletableFuture<List<SegmentLoad>> loads = fixture.cache.drainLoad();
-      fixture.runTasks();
-      counts.add(loads.resultNow().getFirst().probeCount());
+      counts.add(reportBatch(version, /* idCount= */ 500));
     }
     assertThat(counts).containsExactly(3, 2, 501, 501);
+  }
+
+  @Test
+  void reportsLargeBatchesBesideSteadyTrafficOnlyInQuickSuccession() {
+    SegmentVersion version = addObject("batches", 1_000_000);
+    assertThat(fixture.checkId(version, IDS[499])).isTrue();
+    for (int round = 0; round < 6; round++) {
+      assertThat(fixture.applyRate(version, 100)).isNotNull();
+      // Only ticks with probes count, so this is 20 s.
+      for (int report = 0; report < 200; report++) {
+        assertThat(reportBatch(version, /* idCount= */ 20)).isBetween(20, 22);
+      }
+      assertThat(reportBatch(version, /* idCount= */ 500)).as("round %d", round).isEqualTo(2);
+    }
+
+    assertThat(reportBatch(version, /* idCount= */ 500)).isPositive();
+    assertThat(reportBatch(version, /* idCount= */ 500)).isEqualTo(501);
+  }
+
+  /** Returns the probes in the report of one batch and one single check. */
+  private int reportBatch(SegmentVersion version, int idCount) {
+    fixture
+        .cache
+        .createProber()
+        .probeIds(
+            version, Arrays.copyOf(IDS, idCount), idCount, new byte[idCount], /* isBatch= */ true);
+    assertThat(fixture.checkId(version, IDS[0])).isTrue();
+    fixture.runTicks(4);
+    CompletableFuture<List<SegmentLoad>> loads = fixture.cache.drainLoad();
+    fixture.runTasks();
+    return loads.resultNow().getFirst().probeCount();
   }
 
   @Test

@@ -45,6 +45,13 @@ public final class ProbeCounter {
   /** Batches are reported from the third report that has any in about this time. */
   private static final float BATCH_DECAY_SECONDS = 120;
 
+  /** The same for the large batches of a version with steady traffic, which is cached anyway. */
+  private static final float STEADY_BATCH_DECAY_SECONDS = 10;
+
+  // Steady traffic has this many probes a second in the fleet, and no longer gap on this reader.
+  private static final float MIN_STEADY_RATE = 25;
+  private static final int MAX_STEADY_GAP_TICKS = 2 * CacheClock.TICKS_PER_SECOND;
+
   /** A probe in a batch takes about this share of the CPU time of one in a single check. */
   private static final float BATCH_PROBE_COST = 0.05f;
 
@@ -137,16 +144,22 @@ public final class ProbeCounter {
     return result;
   }
 
-  /** Counts a batch as one probe until more have followed, so that it moves no replica. */
+  /**
+   * Counts a batch as one probe until more have followed, so that it moves no replica. Batches that
+   * are within a second of steady traffic move none, and do not count as such predecessors.
+   */
   private SegmentLoad summarizeLoad(String segment, Load load) {
     VersionHistory history = load.history;
     long batchCount = Math.min(load.batchCount, load.probeCount);
     history.batchShare = (float) batchCount / Math.max(1, load.probeCount);
     long probeCount = load.probeCount;
-    if (batchCount > 0) {
+    boolean isSteady =
+        history.fleetRate >= MIN_STEADY_RATE && history.longestGapTicks <= MAX_STEADY_GAP_TICKS;
+    if (batchCount > (isSteady ? history.fleetRate : 0)) {
       float seconds = clock.getActiveSecondsSince(history.batchReportTick);
+      float decaySeconds = isSteady ? STEADY_BATCH_DECAY_SECONDS : BATCH_DECAY_SECONDS;
       history.batchReportCount =
-          history.batchReportCount * (float) Math.exp(-seconds / BATCH_DECAY_SECONDS) + 1;
+          history.batchReportCount * (float) Math.exp(-seconds / decaySeconds) + 1;
       history.batchReportTick = clock.getActiveTick();
       probeCount -= history.batchReportCount > 2 ? 0 : batchCount - 1;
     }

@@ -298,8 +298,19 @@ public final class AssignmentPlanner {
   /** Gives each segment one replica per zone, or more, so that a slow reader delays few checks. */
   private void addRedundancy() {
     int zoneCount = topology.getZoneCount();
+    var byRange = new SegmentRule(true, topology.getRangeReplicaCount());
+    // These free bytes by name. Later in the order, a segment could buy a copy with those bytes,
+    // thereby move ahead of them, and lose it in the next plan.
     for (HotSegment segment : hotSegments.values()) {
-      var byRange = new SegmentRule(true, topology.getRangeReplicaCount());
+      SegmentRule rule = getRule(segment);
+      if (byRangeOperands.contains(segment)
+          && !rule.isByRange()
+          && rule.replicaCount() > 1
+          && !isOnAllReaders(segment)) {
+        var _ = tryReplicas(segment, byRange, budgetBytes - copyBytes);
+      }
+    }
+    for (HotSegment segment : hotSegments.values()) {
       boolean isByRange = getRule(segment).isByRange() || byRangeOperands.contains(segment);
       if (!isOnAllReaders(segment)
           && !(isByRange && tryReplicas(segment, byRange, budgetBytes - copyBytes))) {

@@ -180,6 +180,11 @@ final class Membership {
     return hasMajority(entry -> entry.isSuspect() || entry.ticksSinceReport >= reportTimeoutTicks);
   }
 
+  /** Returns whether over half of the members refuse queries for lack of the store. */
+  boolean hasStaleMajority() {
+    return 2 * staleMembers.size() > entries.size();
+  }
+
   /** Returns whether over half of the members of {@code serving} are alive and warm. */
   boolean hasWarmMajority(Topology serving) {
     long warmCount =

@@ -37,6 +37,9 @@ public final class Planner {
   /** A planner receives no reports while it is paused, so that time must not lower the rates. */
   private static final float MAX_INTERVAL_SECONDS = 2;
 
+  /** Readers answer again within the message timeout, and a report covers less than a second. */
+  private static final int OUTAGE_RECOVERY_TICKS = MESSAGE_TIMEOUT_TICKS + TICKS_PER_SECOND;
+
   private static final int MAX_OPERAND_GROUP_COUNT = 4096;
 
   /** Half of the rate changes that one reply can carry. */
@@ -71,6 +74,11 @@ public final class Planner {
   private boolean isRestarting;
 
   private int tickCount;
+
+  /**
+   * Loads before this tick are those of a store outage: failovers, and then a backlog of retries.
+   */
+  private int outageEndTick;
 
   // How long the target topology has been unchanged, and how long changes have been waiting.
   private int targetTicks;
@@ -220,7 +228,7 @@ public final class Planner {
 
   public void recordReport(MemberStatus status, LoadReport load) {
     membership.recordStatus(status);
-    if (isRestarting || !hasRates) {
+    if (isRestarting || !hasRates || tickCount < outageEndTick) {
       return;
     }
     rates.addLoads(load.segments());
@@ -276,6 +284,10 @@ public final class Planner {
     }
     targetTicks++;
     membership.runTick();
+    if (membership.hasStaleMajority()) {
+      outageEndTick = tickCount + OUTAGE_RECOVERY_TICKS;
+      forwardedCounts.clear();
+    }
     long cacheBytes = membership.getMinCacheBytes();
     if (cacheBytes == 0) {
       return List.of();

@@ -76,6 +76,46 @@ final class AssignmentPlannerTest {
     assertThat(listCopiedSegmentsAfter(10_400)).containsExactly("uncopied");
   }
 
+  @Test
+  void aSteadyLoadKeepsItsRulesAtAnyBudget() {
+    for (int cacheMebibytes = 8; cacheMebibytes <= 24; cacheMebibytes++) {
+      var fleet = new PlannerFixture(3, (long) cacheMebibytes * MIB);
+      for (int index = 0; index < 24; index++) {
+        fleet.addSegment("small-" + index, 40_000, index == 0 ? 12_000 : 60 + 1500 / (1 + index));
+      }
+      fleet.addSegment("medium-0", 700_000, 1500, 0, 63);
+      fleet.addSegment("medium-1", 700_000, 700, 0, 63);
+      fleet.forwardedRates.put(List.of("medium-0", "medium-1"), 40);
+      fleet.runSeconds(20);
+
+      int epoch = fleet.getAssignment().epoch();
+      fleet.runSeconds(4);
+      assertThat(fleet.getAssignment().epoch()).as("%d MiB", cacheMebibytes).isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  void theFailoversAndRetriesOfAStoreOutageChangeNoRule() {
+    var fleet = new PlannerFixture(3, 300 * MIB);
+    fleet.addSegment("first", MIB, 10_000);
+    fleet.addSegment("second", MIB, 100);
+    fleet.addSegment("third", MIB, 100);
+    fleet.runSeconds(20);
+    int epoch = fleet.getAssignment().epoch();
+
+    fleet.staleMembers.addAll(fleet.reportingMembers);
+    fleet.runSeconds(1);
+    fleet.forwardedRates.put(List.of("second", "third"), 500);
+    fleet.runSeconds(5);
+    fleet.staleMembers.clear();
+    fleet.probeRates.put("second", 10_000);
+    fleet.runSeconds(2);
+    assertThat(fleet.getAssignment().epoch()).isEqualTo(epoch);
+
+    fleet.runSeconds(4);
+    assertThat(fleet.getAssignment().epoch()).isNotEqualTo(epoch);
+  }
+
   /** Gives "uncopied" one of {@code probeCounts} each second. The budget holds one copy. */
   private static List<String> listCopiedSegmentsAfter(int... probeCounts) {
     var fleet = new PlannerFixture(3, 5 * MIB);
