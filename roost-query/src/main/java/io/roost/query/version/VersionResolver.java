@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,9 @@ public final class VersionResolver implements AutoCloseable {
 
   /** The number of requests for each segment that only a verified pointer read can answer. */
   private final Map<String, Integer> verificationWaiterCounts = new ConcurrentHashMap<>();
+
+  /** By segment, the {@code @latest} requests that wait for a pointer read. */
+  private final Map<String, Integer> latestWaiterCounts = new ConcurrentHashMap<>();
 
   private final AtomicLong pointerReadCount = new AtomicLong();
   private final AtomicLong regressionCount = new AtomicLong();
@@ -331,19 +335,35 @@ public final class VersionResolver implements AutoCloseable {
 
   private CompletableFuture<SegmentVersion> resolveFromStore(
       VersionConstraint constraint, Arrival arrival) {
-    return pointerReads
-        .joinRead(constraint.segment(), this::admitPointerRead, () -> readPointer(constraint))
-        .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
+    Supplier<CompletableFuture<SegmentVersion>> request =
+        () ->
+            pointerReads
+                .joinRead(
+                    constraint.segment(), this::admitPointerRead, () -> readPointer(constraint))
+                .thenCompose(read -> resolveAfterRead(constraint, arrival, read));
+    return constraint.isLatest()
+        ? countWaiter(latestWaiterCounts, constraint.segment(), request)
+        : request.get();
   }
 
   /** Has the segment's reads verified until this request ends, whichever request starts them. */
   private CompletableFuture<SegmentVersion> resolveFromVerifiedRead(
       VersionConstraint constraint, Arrival arrival) {
-    verificationWaiterCounts.merge(constraint.segment(), 1, Integer::sum);
-    return resolveFromStore(constraint, arrival)
+    return countWaiter(
+        verificationWaiterCounts,
+        constraint.segment(),
+        () -> resolveFromStore(constraint, arrival));
+  }
+
+  private static CompletableFuture<SegmentVersion> countWaiter(
+      Map<String, Integer> counts,
+      String segment,
+      Supplier<CompletableFuture<SegmentVersion>> request) {
+    counts.merge(segment, 1, Integer::sum);
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(Supplier::get)
         .whenComplete((_, _) ->
-            verificationWaiterCounts.computeIfPresent(
-                constraint.segment(), (_, count) -> count == 1 ? null : count - 1));
+            counts.computeIfPresent(segment, (_, count) -> count == 1 ? null : count - 1));
   }
 
   private void admitPointerRead() {
@@ -414,10 +434,14 @@ public final class VersionResolver implements AutoCloseable {
     long reloadCount = state.getReloadCount();
     CatalogEntry knownBefore = state.getLatestEntry(segment);
     Timestamp sentAt = Timestamp.read(time);
-    CompletableFuture<Optional<VersionRecord>> requestedRecord =
-        constraint.version() > knownBefore.version()
+    // For @latest, only the successor's record shows that a pointer was put back since the last
+    // poll.
+    boolean hasLatestWaiter = latestWaiterCounts.containsKey(segment);
+    long recordVersion = hasLatestWaiter ? knownBefore.version() + 1 : constraint.version();
+    CompletableFuture<Optional<VersionRecord>> archived =
+        recordVersion > knownBefore.version()
             ? CompletableFuture.supplyAsync(
-                () -> metadata.findArchivedRecord(segment, constraint.version()), evidenceExecutor)
+                () -> metadata.findArchivedRecord(segment, recordVersion), evidenceExecutor)
             : CompletableFuture.completedFuture(Optional.empty());
     StoredPointer stored = metadata.readPointer(segment);
     var read = new PointerRead(stored, knownBefore, reloadCount, sentAt, sequence, false);
@@ -429,7 +453,8 @@ public final class VersionResolver implements AutoCloseable {
             && !verificationWaiterCounts.containsKey(segment)
             && state.isCoveredByRecentPoll(segment)
             && (version == knownBefore.version()
-                || isCurrentRecord(stored.pointer(), requestedRecord)))) {
+                ? joinRecord(archived).isEmpty()
+                : !hasLatestWaiter && isCurrentRecord(stored.pointer(), archived)))) {
       // The versions were compared above, so the verifier needs only the catalog's completeness.
       CatalogEntry announced =
           state.isCoveredByRecentPoll(segment)
@@ -456,8 +481,13 @@ public final class VersionResolver implements AutoCloseable {
   /** A load that swapped a restored pointer has given an acknowledged number another object. */
   private static boolean isCurrentRecord(
       Pointer pointer, CompletableFuture<Optional<VersionRecord>> archived) {
+    return joinRecord(archived).filter(pointer.history().getLast()::equals).isPresent();
+  }
+
+  private static Optional<VersionRecord> joinRecord(
+      CompletableFuture<Optional<VersionRecord>> archived) {
     StorageEnvironment.joinFuture(archived);
-    return archived.join().filter(pointer.history().getLast()::equals).isPresent();
+    return archived.join();
   }
 
   private CompletableFuture<CatalogEntry> joinHistoryRead(

@@ -9,6 +9,7 @@ import io.roost.protocol.TaggedVersion;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.publish.LoadOptions;
+import io.roost.storage.store.WriteCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -169,6 +170,16 @@ class VersionTagTest {
     assertThat(earlier.join().getVersionNumber(0)).isEqualTo(1);
     assertThat(later).hasSize(32).allMatch(result -> result.join().getVersionNumber(0) == 2);
     assertThat(fixture.countRequests("pointers/")).isEqualTo(2);
+  }
+
+  @Test
+  void latestRefusesAPointerThatWasPutBackSinceTheLastPoll() {
+    publishAndResolve(1);
+    byte[] pointer = fixture.store.get(Pointer.getKey("vip")).orElseThrow().content();
+    publishVersions(1);
+    fixture.store.put(Pointer.getKey("vip"), pointer, WriteCondition.NONE);
+
+    assertFailsWith(ErrorCode.CORRUPT_DATA, () -> resolveOperand("vip@latest"));
   }
 
   @Test
