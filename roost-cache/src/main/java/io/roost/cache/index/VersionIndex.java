@@ -241,7 +241,12 @@ public final class VersionIndex {
       added.older = newest;
       return added;
     }
-    newest.older = insertVersion(newest.older, added);
+    CachedVersion newer = newest;
+    while (newer.older != null && newer.older.version.version() > added.version.version()) {
+      newer = newer.older;
+    }
+    added.older = newer.older;
+    newer.older = added;
     return newest;
   }
 
@@ -249,7 +254,11 @@ public final class VersionIndex {
     if (newest == null || newest.isRemoved) {
       return newest == null ? null : newest.older;
     }
-    newest.older = unlinkRemoved(newest.older);
+    CachedVersion newer = newest;
+    while (newer.older != null && !newer.older.isRemoved) {
+      newer = newer.older;
+    }
+    newer.older = newer.older == null ? null : newer.older.older;
     return newest;
   }
 }
