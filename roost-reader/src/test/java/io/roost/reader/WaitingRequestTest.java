@@ -80,6 +80,17 @@ class WaitingRequestTest {
   }
 
   @Test
+  void aPageIsChargedForOneIdInEachChunk() throws Exception {
+    ReaderServer reader = startStalledReader();
+    Budget pages = reader.getServices().admission().getScanBudgets().unsentPages();
+    try (var socket = new TextSocket(reader.getAddress())) {
+      socket.sendText("GET /v1/members?q=even@latest&limit=50000 HTTP/1.1\r\nHost: a\r\n\r\n");
+      waitUntil(() -> pages.getUsedBytes() > 0);
+      assertThat(pages.getUsedBytes()).isEqualTo(6 * 50_000);
+    }
+  }
+
+  @Test
   void openConnectionsShrinkTheBudgetsOfAFullHeap() throws Exception {
     ReaderSettings usual = ReaderFleet.createSettings(new ConnectionOptions("", null), null);
     // The budgets of this heap exceed it by 10 MiB, which the scans' cover.

@@ -63,7 +63,7 @@ public final class AdmissionController {
   private static final int READ_BYTES = 16;
 
   /** Three pages of a million ids, and headroom for small ones. */
-  private static final long UNSENT_PAGE_BYTES = 7 << 20;
+  private static final long UNSENT_PAGE_BYTES = 8 << 20;
 
   private static final Executor TICK_EXECUTOR =
       CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);

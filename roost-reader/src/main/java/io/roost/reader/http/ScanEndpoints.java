@@ -15,6 +15,7 @@ import io.roost.protocol.TaggedVersion;
 import io.roost.query.admission.Budget;
 import io.roost.query.scan.plan.ScanQuery;
 import io.roost.query.scan.result.ExportFormat;
+import io.roost.query.scan.result.PageCollector;
 import io.roost.query.scan.result.ResultCursor;
 import io.roost.query.version.RequestedVersions;
 import io.roost.reader.service.ReaderServices;
@@ -28,9 +29,6 @@ import java.util.stream.Collectors;
 final class ScanEndpoints {
   private static final int DEFAULT_PAGE_SIZE = 1000;
   private static final int MAX_PAGE_SIZE = 1_000_000;
-
-  /** A page stays on the heap, at up to about two bytes an id, until its client has read it. */
-  private static final long PAGE_BYTES_PER_ID = 2;
 
   private final ReaderServices services;
 
@@ -98,12 +96,13 @@ final class ScanEndpoints {
             : RequestedVersions.exactly(
                 cursor.versions().stream().mapToLong(Long::longValue).toArray());
     HttpResponse head = exchange.createStreamHead(HttpHeaderValues.APPLICATION_JSON);
+    // A page stays on the heap until its client has read it.
     Budget.Reservation heap =
         services
             .admission()
             .getScanBudgets()
             .unsentPages()
-            .reserveBytes(exchange, PAGE_BYTES_PER_ID * limit);
+            .reserveBytes(exchange, PageCollector.getMaxPageBytes(limit));
     exchange.addCleanup(heap::close);
     var page =
         services

@@ -27,9 +27,14 @@ public final class PageCollector implements ChunkSink {
   private long nextId = ResultPage.NO_NEXT_ID;
 
   public PageCollector(int maxIds, int maxBytes) {
-    long headerBytes = (long) ResultPage.CHUNK_HEADER_LENGTH * Math.min(maxIds, Chunks.KEY_COUNT);
-    this.maxBytes = (int) Math.min(maxBytes, headerBytes + (long) maxIds * Character.BYTES);
+    this.maxBytes = (int) Math.min(maxBytes, getMaxPageBytes(maxIds));
     this.remainingIdCount = maxIds;
+  }
+
+  /** Returns the size of the sparsest page of {@code idCount} ids. */
+  public static long getMaxPageBytes(int idCount) {
+    long headerBytes = (long) ResultPage.CHUNK_HEADER_LENGTH * Math.min(idCount, Chunks.KEY_COUNT);
+    return headerBytes + (long) idCount * Character.BYTES;
   }
 
   public int getMaxBytes() {
