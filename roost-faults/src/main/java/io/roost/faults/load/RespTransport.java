@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,12 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Pipelines queries on one RESP2 connection, and reconnects after a failure. */
 final class RespTransport implements Transport {
-  private static final int READ_TIMEOUT_MILLIS = 60_000;
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
   private static final Pattern ERROR =
       Pattern.compile("-\\w+ (\\w+)(?: retry_after_ms=(\\d+))?: (.*)");
 
   private final URI reader;
   private final @Nullable String token;
+  private final Duration readTimeout;
   private Socket socket = new Socket();
 
   /** When this connection was opened, or its last answered query was sent. */
@@ -43,6 +45,11 @@ final class RespTransport implements Transport {
   private CompletableFuture<?> previousReply = CompletableFuture.completedFuture(true);
 
   RespTransport(URI reader, @Nullable String token) {
+    this(reader, token, READ_TIMEOUT);
+  }
+
+  RespTransport(URI reader, @Nullable String token, Duration readTimeout) {
+    this.readTimeout = readTimeout;
     this.token = token;
     this.reader = reader;
   }
@@ -109,7 +116,7 @@ final class RespTransport implements Transport {
     lastAliveNanos = new AtomicLong(System.nanoTime());
     socket = ClusterAccess.openSocket(reader);
     socket.setTcpNoDelay(true);
-    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    socket.setSoTimeout((int) readTimeout.toMillis());
     input = new BufferedInputStream(socket.getInputStream());
     if (token != null) {
       writeArguments(List.of("AUTH", token));

@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Callers that send each {@link StressShape} over each protocol, and obey retry hints. */
 public final class StressQueries implements AutoCloseable {
@@ -73,11 +75,9 @@ public final class StressQueries implements AutoCloseable {
       while (calls.size() < (isPipelined ? PIPELINE_DEPTH : 1)) {
         calls.add(sendQuery(shape, transport, random));
       }
-      delay = Duration.ZERO;
-      for (Call call : calls) {
-        delay = delay.plus(StressChecker.getRetryDelay(checker.checkCall(call)));
-      }
-      delay = calls.size() > 1 && delay.toSeconds() > 0 ? Duration.ofSeconds(1) : delay;
+      delay =
+          Collections.max(
+              calls.stream().map(checker::checkCall).map(StressChecker::getRetryDelay).toList());
     }
     closeTransport(transport);
   }
@@ -97,14 +97,16 @@ public final class StressQueries implements AutoCloseable {
   }
 
   private static List<Protocol> listProtocols(StressShape shape) {
-    return List.of(Protocol.values()).stream().filter(shape::isCarriedBy).toList();
+    return Stream.of(Protocol.values()).filter(shape::isCarriedBy).toList();
   }
 
   private Transport openTransport(Protocol protocol, int readerIndex, TaskGroup tasks) {
     return switch (protocol) {
       case JAVA_CLIENT -> new JavaTransport(client);
       case HTTP -> new HttpTransport(readers, readerIndex, Duration.ZERO, tasks);
-      case RESP -> new RespTransport(readers.get(readerIndex), ClusterAccess.READ_TOKEN);
+      case RESP ->
+          new RespTransport(
+              readers.get(readerIndex), ClusterAccess.READ_TOKEN, StressChecker.LONG_DEADLINE);
     };
   }
 

@@ -133,6 +133,7 @@ public final class StressRun {
     while (connections.size() < count) {
       Socket connection = ClusterAccess.openSocket(reader);
       connections.add(connection);
+      connection.setTcpNoDelay(true);
       connection
           .getOutputStream()
           .write("GET /healthz HTTP/1.1\r\nHost: stress\r\n\r\n".getBytes(US_ASCII));
