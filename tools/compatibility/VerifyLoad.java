@@ -48,7 +48,8 @@ public class VerifyLoad {
       }
       load.pendingQueries.arriveAndAwaitAdvance();
       System.out.println(load.countByResult + "; readers: " + client.getReaders().size());
-      if (!load.countByResult.keySet().stream().allMatch(result -> result.endsWith(" exact"))) {
+      if (load.countByResult.isEmpty()
+          || !load.countByResult.keySet().stream().allMatch(result -> result.endsWith(" exact"))) {
         System.exit(1);
       }
     }

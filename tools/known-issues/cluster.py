@@ -23,9 +23,8 @@ class BrokenPromiseError(Exception):
     """The expected failure. Any other exception means that the test itself is broken."""
 
 
-known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
-# For an issue that shows in every run, so that its fix must also delete the mark.
-deterministic_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
+# A marked test that passes fails the run, so the issue's fix must also delete the mark.
+known_issue = pytest.mark.xfail(raises=BrokenPromiseError, strict=True)
 
 
 def check_promise(is_kept: bool, observation: str) -> None:

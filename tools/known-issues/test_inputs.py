@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LAUNCHER, Cluster, check_promise, deterministic_issue, wait_until
+from cluster import LAUNCHER, Cluster, check_promise, known_issue, wait_until
 
 
 def check_refusal(cluster: Cluster, arguments: list[str], wrong_id: int, message: str) -> None:
@@ -32,11 +32,9 @@ def check_refusal(cluster: Cluster, arguments: list[str], wrong_id: int, message
     [
         ("vip.csv", "name,user_id\nAnn,1001\nBob,1002\nEve,1003\nGesamt,3006\n", 3006),
         ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n", 3006),
-        pytest.param(
-            "vip.csv", "name,user_id\nAnn,1\nBob,2\nGesamt,3\n", 3, marks=deterministic_issue
-        ),
+        pytest.param("vip.csv", "name,user_id\nAnn,1\nBob,2\nGesamt,3\n", 3, marks=known_issue),
         ("vip.csv", "user_id\n1001\n1002\n1003\n3006\n3\n", 3006),
-        pytest.param("vip.txt", "1001\n1002\n1003\n3006\n", 3006, marks=deterministic_issue),
+        pytest.param("vip.txt", "1001\n1002\n1003\n3006\n", 3006, marks=known_issue),
     ],
 )
 def test_a_total_with_an_unknown_label_is_refused(
@@ -47,7 +45,7 @@ def test_a_total_with_an_unknown_label_is_refused(
     check_refusal(cluster, [str(tmp_path / name), "--column=user_id"], wrong_id, "--no-totals")
 
 
-@deterministic_issue
+@known_issue
 def test_a_damaged_object_without_a_usable_checksum_is_refused(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -68,7 +66,7 @@ def test_a_damaged_object_without_a_usable_checksum_is_refused(
     check_refusal(cluster, [f"s3:/{path}"], 7654320, "checksum")
 
 
-@deterministic_issue
+@known_issue
 @pytest.mark.parametrize(
     ("name", "content", "options", "wrong_id"),
     [
@@ -90,7 +88,7 @@ def test_an_input_with_the_bytes_of_a_valid_one_is_refused(
     check_refusal(cluster, [str(tmp_path / "export"), *options], wrong_id, name)
 
 
-@deterministic_issue
+@known_issue
 def test_a_body_that_continues_after_its_content_length_is_refused(cluster: Cluster) -> None:
     writer = cluster.launch_service("writer")
     wait_until(writer.is_ready)

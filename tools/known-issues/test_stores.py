@@ -5,7 +5,7 @@ from pathlib import Path
 
 import httpx
 
-from cluster import Cluster, Service, check_promise, deterministic_issue, wait_until
+from cluster import Cluster, Service, check_promise, known_issue, wait_until
 
 CHECK_PATH = "/v1/contains?q=opted-out&id=7"
 STORE_ID_HEADERS = ("Roost-Store-Id", "Roost-Store-Fingerprint")
@@ -18,7 +18,7 @@ def send_bound_check(first_reader: Service, second_reader: Service) -> httpx.Res
     return second_reader.http.get(CHECK_PATH, headers={name: headers[name]})
 
 
-@deterministic_issue
+@known_issue
 def test_a_disk_snapshot_has_its_own_store_id(cluster: Cluster, tmp_path: Path) -> None:
     cluster.publish_ids("opted-out", [1])
     (reader,) = cluster.start_readers(1)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, Service, check_promise, deterministic_issue, known_issue, wait_until
+from cluster import Cluster, Service, check_promise, known_issue, wait_until
 
 
 def check_opted_out(reader: Service, expression: str, error_code: str | None = None) -> None:
@@ -24,14 +24,16 @@ def list_keys(store: Service) -> list[str]:
     return re.findall("<Key>(.*?)</Key>", store.http.get("/roost?list-type=2").text)
 
 
-@known_issue
-@pytest.mark.skipif("B4CED8B_LAUNCHER" not in os.environ, reason="needs a build of b4ced8b")
 def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
     cluster.publish_ids("opted-out", [1])
     cluster.publish_ids("opted-out", [7], "--add")
     command = [os.environ["B4CED8B_LAUNCHER"], "publish", "opted-out", "-"]
-    subprocess.run(command, input=b"1\n", env=cluster.environment, check=False)
+    result = subprocess.run(
+        command, input="1\n", env=cluster.environment, capture_output=True, text=True, check=False
+    )
 
+    assert result.returncode == 1
+    assert "pointers/opted-out has format version" in result.stderr
     check_opted_out(cluster.start_readers(1)[0], "opted-out")
 
 
@@ -40,7 +42,7 @@ def test_a_publisher_of_b4ced8b_keeps_additions(cluster: Cluster) -> None:
     [
         (False, ["rebuild-catalog"]),
         (True, ["rebuild-catalog", "--restored"]),
-        pytest.param(True, [], marks=deterministic_issue),
+        pytest.param(True, [], marks=known_issue),
     ],
 )
 def test_a_saved_version_detects_a_restore(
@@ -64,7 +66,7 @@ def test_a_saved_version_detects_a_restore(
     check_opted_out(cluster.start_readers(1)[0], f"opted-out@>={version}", "version_expired")
 
 
-@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=deterministic_issue)])
+@pytest.mark.parametrize("is_confirmed", [True, pytest.param(False, marks=known_issue)])
 def test_a_saved_version_detects_a_restore_of_disks(
     cluster: Cluster, tmp_path: Path, is_confirmed: bool
 ) -> None:

@@ -54,6 +54,9 @@ import org.junit.jupiter.params.provider.ValueSource;
     })
 @Timeout(60)
 class ReleasedBucketTest {
+  private static final List<String> GENERATED_NOTES =
+      List.of("roost.links", "roost.sent", "roost.sent_store");
+
   private final ObjectStore store;
   @AutoClose private final Publisher publisher;
 
@@ -105,7 +108,7 @@ class ReleasedBucketTest {
       assertThat(record.version()).isEqualTo(version);
       assertThat(record.source()).isEqualTo(options.source());
       assertThat(record.notes().entrySet())
-          .filteredOn(note -> !note.getKey().startsWith("roost."))
+          .filteredOn(note -> !GENERATED_NOTES.contains(note.getKey()))
           .containsExactlyElementsOf(options.notes().entrySet());
     }
     assertThat(publisher.beginLoad("opted-out", LoadOptions.DEFAULT).getPolicy())

@@ -118,7 +118,7 @@ final class DiskFillTest {
     disk.assignment = DiskFixture.createAssignment(1);
     disk.finishFill();
     assertThat(disk.countMisses(version)).isZero();
-    assertThat(disk.tier.getStatistics().writtenBytes()).isLessThan(13 * MIB);
+    assertThat(disk.tier.getStatistics().writtenBytes()).isLessThan(12 * MIB);
   }
 
   @Test

@@ -17,7 +17,9 @@ import io.roost.storage.store.KeyCreatingObjectStore;
 import io.roost.storage.store.ObjectStore;
 import io.roost.storage.store.StoredObject;
 import io.roost.storage.store.WriteCondition;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +109,32 @@ class CatalogDamageTest {
 
     long version = pollAndResolve("vip");
     assertThatThrownBy(() -> assertThat(version).isEqualTo(2)).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: without a head, each segment needs a pointer read every 1.9 s. */
+  @Test
+  void expectedFailureAReaderWithoutAHeadResolvesAThousandSegmentsInTwoSeconds() {
+    List<String> segments = IntStream.range(0, 1000).mapToObj(i -> "segment-" + i).toList();
+    segments.forEach(segment -> fixture.publishIds(segment, 1));
+    assertThat(measureResolutionMillis(segments)).isZero();
+
+    store.delete(CatalogHead.KEY);
+    long elapsedMillis = measureResolutionMillis(segments);
+
+    assertThatThrownBy(() -> assertThat(elapsedMillis).isLessThan(2000))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Only the limit on the rate of pointer reads advances the fixture's clock. */
+  private long measureResolutionMillis(List<String> segments) {
+    fixture.advanceMillis(2000);
+    long startNanos = fixture.nanos;
+    for (String segment : segments) {
+      fixture.resolver.pollCatalog();
+      assertThat(fixture.resolveExpression(segment, RequestedVersions.NONE).getVersionNumber(0))
+          .isEqualTo(1);
+    }
+    return Duration.ofNanos(fixture.nanos - startNanos).toMillis();
   }
 
   @Test

@@ -120,8 +120,7 @@ public enum Invariant {
       "misses, less 0.05 points, over the lowest possible in 95% of the capacity",
       1.5,
       Status.REQUIRED,
-      // Below this ratio, 10 s have too few misses to judge one run.
-      scenario -> scenario.lowestMissRatio() >= 0.002,
+      Invariant::hasMisses,
       run -> getMissFactor(run, 0.05, 0.95, run.scenario().computeUnlearnableMissRatio())),
   STEADY_MISSES(
       "misses, less 0.05 points, over the lowest possible",

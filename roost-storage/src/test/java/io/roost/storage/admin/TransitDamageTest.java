@@ -135,6 +135,19 @@ class TransitDamageTest extends DamageFixture {
         .contains("not verified: store_unavailable");
   }
 
+  /** A known issue: the inner assertion is the promise. */
+  @Test
+  void expectedFailureVerificationWithoutChecksumsReportsNoDamageAfterALongBurst() {
+    ObjectStore damaging =
+        replaceChecksums(damageReads("data/", count -> count <= 200 ? 1 : 0), false);
+    var errors = new StoreInspector(damaging, environment).verifySegments(List.of()).errors();
+
+    assertThatThrownBy(
+            () -> assertThat(errors).allMatch(error -> error.contains("store_unavailable")))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("corrupt");
+  }
+
   @ParameterizedTest
   @FieldSource("PREFIXES")
   void repairFailsAndChangesNothingIfEveryReadHasTheSameDamage(String prefix) {
