@@ -23,4 +23,4 @@ was rejected, because their versions would contradict the promised order.
 
 **Cost.** Up to two more requests for a slow one, and at most 32 such reads and 32 such PUTs at a time. A commit's writes and its download of the base are not hedged,
 so three losses among those of two consecutive commits still fill the queue at that rate.
-`expectedFailureAdditionDoesNotWaitForALostResponseToItsUpload` shows that wait.
+e9af9326 later hedged small writes: `RequestIntegrityTest.updateDoesNotWaitForALostResponse`. `HedgedStoreTest.expectedFailureLargeWriteIsHedged` shows the remainder.

@@ -15,7 +15,7 @@ That proxy and the damaged disk give the same response to every request that Roo
 
 A third kind of version, after which repeats of earlier additions are refused, was not tried: it needs a new format, and a passing network fault would block those repeats for good.
 
-**Tests.** `TransitDamageTest.expectedFailureObjectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced` shows the bug. `replacementDuringDamageOfOneKeyInTransitUndoesNoAddition`
+**Tests.** `TransitDamageTest.objectThatIsDamagedOnDiskUnderItsOldChecksumIsReplaced` was an expected failure then. `replacementDuringDamageOfOneKeyInTransitUndoesNoAddition`
 fails with the attempt.
 
 [A later change](../decisions/failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

@@ -1,4 +1,4 @@
-# A late DELETE removed a newer request's marker (partly fixed)
+# A late DELETE removed a newer request's marker
 
 Suspected by an independent model tester, and then reproduced on 9157ec8 with the test store's `LATE_APPLY`.
 
@@ -12,5 +12,7 @@ Suspected by an independent model tester, and then reproduced on 9157ec8 with th
 
 **Cost.** Such a marker and its tombstone stay for 15 minutes, or until an identical request replaces the marker.
 
-**Still open.** A DELETE that outlasts a whole further identical request can remove the marker of the one after it (`expectedFailureLateDeleteKeepsTheEvidenceOfTheRequestAfterNext`).
+**Open at that time.** A DELETE that outlasts a whole further identical request can remove the marker of the one after it (`expectedFailureLateDeleteKeepsTheEvidenceOfTheRequestAfterNext`).
 By reading, so can one of two writers that delete the same marker. A secondary marker for every request would close both, at three more store requests each. It was not tried.
+
+**Later.** 2b6f5856 [requires a load id or a start version](../decisions/write-preconditions.md). It deleted the markers, and these tests with them.

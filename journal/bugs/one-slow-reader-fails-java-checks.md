@@ -24,15 +24,14 @@ Four healthy readers on three cores, with store reads of 200-400 ms, read cold s
 neither build failed a batch. While the readers had just started and lacked CPU, five pairs of runs failed 83, 363, 15, 26 and 73 batches,
 against 198, 137, 0, 57 and 15. That spread is too wide to show or exclude a cost. A reviewer [measured duplicate reads](batch-hedges-repeat-store-reads.md).
 
-**Still open.** Parts that may need more reads are not hedged. They are slow on healthy peers too, so hedges would repeat the reads of an overload.
-`PeerCallTest.expectedFailureTracksALargePartForASlowPeer` shows it.
+**Open at that time.** Parts that may need more reads are not hedged. They are slow on healthy peers too, so hedges would repeat the reads of an overload.
 
 With two slow readers of four, 10-23% of cold single checks fail (33-50% on 11b557a), and 13 of 80 did after the change above. By reading, the client's retry after 3 s
 reaches the second slow reader, whose own probes fail, so it does not hedge. No fix was attempted: the client would have to hedge acknowledged checks or
 retry on two readers at once, and both multiply the requests to a store that is slow for every reader.
-`HedgedCallTest.expectedFailureReachesAHealthyReaderPastTwoWithStalledReads` shows the client's part.
 
 ## Later
 
 1deeb879 deleted `SlowPeerDetector` in favour of deadlines and hedged fills. That is a regression for this fault: a check that is forwarded to a reader whose data reads hang takes about 5 s instead of 0.4-1 s.
 [A flag in that reader's replies](../decisions/stalled-store-reads.md) has ended the regression.
+It hedges batches of any size, and also in clients. `HedgedCallTest.reachesAHealthyReaderPastTwoWithStalledReads` and `PeerFillTest.repliesReportStalledReadsUntilOneEnds` replace the tests above.

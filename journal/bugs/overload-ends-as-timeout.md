@@ -29,7 +29,7 @@ would fail callers with a longer timeout.
 built, because 77% of the checks' timeouts followed a refusal without a wait.
 
 **Tests.** `reportsTheRefusalWhenItsRetryTimesOutOnAResponsiveReader` and `reportsTheTimeoutWhenAReaderStopsAfterItsRefusal` in
-`HedgedCallTest`. `AdmissionQueueTest.refusesAForwardedPartOfABatchAtTheDelayLimitOfItsSize` and
-`CheckEngineTest.expectedFailureSmallBatchThatHasQueuedEndsWithinTheCheckTimeout`.
+`HedgedCallTest`. `AdmissionQueueTest.refusesAForwardedPartOfABatchAtTheDelayLimitOfItsSize`.
+e349b714 deleted the expected failure of the small batch with the old check path, and it has [no successor](../decisions/known-issue-tests.md#rows-without-a-test).
 
 **Cost.** No more calls are answered than before. A small batch whose part waits for 2 s is refused after its other reads have begun.

@@ -14,5 +14,6 @@ through a store outage of 17.5 s get their versions.
 **Cost.** After a partition of 4 s such a caller may wait for its own timeout, unless it [probes too](python-removal-stalls-after-partition.md). Additions with a load id are not probed for that reason,
 so a partition still hides the close of one that a rollback has undone meanwhile.
 
-**Still open.** A shorter partition. No fix can be complete, because a caller whose close is in transit looks like one that waits.
-`tools/known-issues/test_partitions.py` has the expected failure.
+**Open at that time.** A shorter partition. No fix can be complete, because a caller whose close is in transit looks like one that waits.
+
+**Later.** 2b6f5856 [requires a load id or a start version](../decisions/write-preconditions.md), and no longer infers anything from a close. `tools/known-issues/test_balancer.py` has the tests.

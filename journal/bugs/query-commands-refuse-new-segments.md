@@ -10,6 +10,8 @@ Found by an independent model tester, in the review of [skipped version numbers]
 
 **Test.** `SkippedVersionTest.minimumOfOneAcceptsASegmentThatStartsAtTheFloor`.
 
-**Cost.** A saved `@>=1` does not detect that the restore lost the whole segment, as `expectedFailureMinimumOfOneIsRefusedIfTheRestoreLostTheWholeSegment` shows.
+**Cost.** A saved `@>=1` does not detect that the restore lost the whole segment.
 No reader can fix that: a lost segment leaves the same bytes as one that never existed, and the saved minimum is the same request as that of the installed commands.
 For the same reason, the history of a segment that was created after a restore shows version 1 as `lost`.
+
+**Later.** d46e5d67 added `name@latest`, which is another request than a saved minimum. The tests are now `latestFindsAnUnpolledSegmentThatStartsAtTheFloor` and `minimumOfOneIsRefusedIfTheRestoreLostTheWholeSegment`.

@@ -9,6 +9,6 @@ Found by an independent model tester, in the review of [skipped version numbers]
 **Fix.** It does that only if the latest object is missing. An object that is deleted after the restore still has this effect, because nothing records which objects the copy had.
 The other guess would answer `@>=N` without the ids of N after an ordinary restore, so a fix needs a new record from the confirmation. That was not attempted.
 
-**Test.** `VersionGapTest.repairOfAnObjectThatIsCorruptedAfterTheRestoreSkipsNoServedVersion`, and `expectedFailureRepairOfAnObjectThatIsDeletedAfterTheRestoreSkipsNoServedVersion`.
+**Test.** `VersionGapTest.repairOfAnObjectThatIsCorruptedAfterTheRestoreSkipsNoServedVersion`, and an expected failure for a deleted object.
 
 [A later change](../decisions/failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.

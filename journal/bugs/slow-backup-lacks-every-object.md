@@ -8,7 +8,7 @@ Found by an independent model tester.
 
 **Fix.** It now requires a retention that outlasts the copy, and says how to test a backup. The store gives Roost no sign that a copy is in progress, so a backup that ignores this still fails.
 
-**Test.** The tester's script passes with `--retention 1h`. No code changed. `BackupRestoreTest.expectedFailureCopyThatOutlastsTheRetentionHasAnObject` shows the remainder.
+**Test.** The tester's script passes with `--retention 1h`. No code changed. The remainder has had no test since 8807a26b, and `roost backup` avoids it.
 A copy only lists and reads, which changes no response that a collector gets, so only a collector that deletes nothing could avoid it.
 
 **Cost.** Replaced versions take space for that long.

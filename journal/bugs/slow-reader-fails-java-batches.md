@@ -1,3 +1,3 @@
-# One slow reader fails cold Java batches (partly fixed)
+# One slow reader fails cold Java batches
 
-Found by an independent model tester. [one-slow-reader-fails-java-checks.md](one-slow-reader-fails-java-checks.md) has the cause, the state of the fix and its tests.
+Found by an independent model tester. [one-slow-reader-fails-java-checks.md](one-slow-reader-fails-java-checks.md) has the cause, the fix and its tests.

@@ -33,4 +33,4 @@ Without a checksum, as with SSE-KMS, the two remain indistinguishable. A repair 
 
 Each check of a key that is really corrupt takes 2 s, 32 reads instead of 4, and a read of the whole object. A repair checks it up to three times.
 
-[A later change](../decisions/failed-read-is-no-rollback.md) ended the losses described here, and replaced the `expectedFailure` tests.
+[A later change](../decisions/failed-read-is-no-rollback.md) ended the losses described here, but not the false report of `verify` on a store without checksums.

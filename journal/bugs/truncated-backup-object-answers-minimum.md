@@ -10,7 +10,7 @@ Found by an independent model tester. 9157ec8 has it too.
 
 **Still open.** Damaged bytes of the right length look like damage after the restore, where the longer gap would refuse running clients. The restore steps say to delete such an object first.
 
-**Tests.** `VersionGapTest.repairSkipsTheVersionWhoseObjectTheCopyTruncated` and `expectedFailureRepairSkipsTheVersionWhoseObjectTheCopyCorrupted`.
+**Tests.** `VersionGapTest.repairSkipsTheVersionWhoseObjectTheCopyTruncated`, and an expected failure for a corrupted object.
 
 **Cost.** One LIST in such a repair. An object that is truncated after the restore now refuses running clients after the repair, as a deleted one does.
 

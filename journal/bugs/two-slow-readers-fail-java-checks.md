@@ -1,3 +1,3 @@
-# Two slow readers fail cold Java checks (open)
+# Two slow readers fail cold Java checks
 
-Found by an independent model tester. [one-slow-reader-fails-java-checks.md](one-slow-reader-fails-java-checks.md) has the cause, the state of the fix and its tests.
+Found by an independent model tester. [one-slow-reader-fails-java-checks.md](one-slow-reader-fails-java-checks.md) has the cause, the fix and its tests.

@@ -15,5 +15,6 @@ Uploads of 24 MB outlasted a partition of 8 s.
 
 **Cost.** Two system calls for each read of a body. Any caller loses its connection in a partition of 4 s before the writer has read its headers.
 
-**Still open.** A writer that is paused while it waits for the rest of a body sends no probes.
-`tools/known-issues/test_partitions.py` has the expected failure.
+**Open at that time.** A writer that is paused while it waits for the rest of a body sends no probes.
+
+**Later.** 2b6f5856 [requires a load id or a start version](../decisions/write-preconditions.md), and no longer infers anything from a close. `tools/known-issues/test_balancer.py` has the tests.

@@ -26,4 +26,4 @@ adds a fault that yields a stale answer. The head and its guard have that weakne
 | Read every pointer and its successor's record | Safe, but 42,000 GETs a second for each reader. |
 | Let readers rebuild the head | Safe, but readers may write only under `members/`, and the limit would still hold during the rebuild. |
 
-`test_a_reader_without_a_head_serves_all_segments` in `tools/known-issues` shows the bug.
+`CatalogDamageTest.expectedFailureAReaderWithoutAHeadResolvesAThousandSegmentsInTwoSeconds` shows the bug.

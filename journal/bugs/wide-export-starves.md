@@ -1,4 +1,4 @@
-# Smaller scans starve an admitted wide export (partly fixed)
+# Smaller scans starve an admitted wide export
 
 Found by an independent model tester. 11b557a has it too.
 
@@ -20,5 +20,7 @@ since the running ones can take minutes to end. The next such hold starts at lea
 
 **Cost.** New large scans get `overloaded` if the running ones outlast their 2 s. With store reads of 200-400 ms, 16 of 82 counts were refused, and no small scan.
 
-**Remainder.** The export still yields after 500 ms, so in that run it had sent only 6.5 of 16 MB after 74 s. Small scans that always overlap can still starve it:
-`expectedFailureShortRequestsDoNotStarveAnAdmittedScan`. Beside six callers of a cached small count it ended after 4 s.
+**Remainder at that time.** The export still yields after 500 ms, so in that run it had sent only 6.5 of 16 MB after 74 s. Small scans that always overlap could still starve it.
+Beside six callers of a cached small count it ended after 4 s.
+
+**Later.** b56caad4 replaced the hold and its tests with a fair queue. `AdmissionQueueTest.smallerRequestsDoNotStarveALargeOne` covers the remainder.
