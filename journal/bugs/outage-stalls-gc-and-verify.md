@@ -18,6 +18,9 @@ Keys that failed while the probe succeeded then still got 30 s each. Now the fir
 Every key is still tried, so no damage is hidden. That leaves one slow case: each key whose requests get no response costs two request timeouts. Only a request shows whether a key
 answers, so a bound would have to skip readable segments, in every collection. `expectedFailureUnansweredKeysBesideReadableOnesShareOneTimeout` shows it.
 
+Two later attempts were measured on that test's manual clock, with 11 such keys, and dropped. One attempt for each key took 81 s, and would fail an intact key after one lost response.
+Giving up on a directory after four such keys took 46 s, and hid a corrupt pointer behind them (`unansweredKeysHideNoDamageInTheirDirectory`). A real `verify` tries 64 segments at a time, so a further minute takes about 400 such keys.
+
 Where a whole top-level directory is silent, as when its shard is down, probes can show that. After 30 s without a response from it, and three failed reads of unused keys
 in it, its other keys fail at once (`unansweredKeysShareOneTimeout`). With 640 segments and no responses under `history/`, `gc` took 52 s instead of 126 s.
 

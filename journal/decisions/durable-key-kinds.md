@@ -34,3 +34,9 @@ Each release restored the other's backup of that store.
 
 With `-Xmx256m`, no latency and a directory as the location, a segment of 2^31 ids (512 MiB) and three segments with 30 additions of a million ids each took 4.7 s to back up (724 MB),
 1.9 s to back up unchanged, 4.9 s to restore and 3.2 s to verify. Histories of millions of versions were not run.
+
+After the connection checks, with the same heap and the test store as the location, 2^31 ids took 4.5 s to back up, 2.6 s unchanged (269 bytes written) and 4.3 s to restore.
+A history of 9,385 versions took 15.4 s to restore from a directory, 6.9 s to back up and 1.6 s unchanged (772 bytes).
+
+On MinIO, `backup`, `restore`, `repair --from` and `check-store` ran with policies that allow only what the manual lists.
+`MinioBitRotTest` damages ten kinds of key on its disk, and `ReleasedUpdatesTest` restores a location that 0.6.0 wrote.
