@@ -19,6 +19,9 @@ The sync tool has to put the earlier nonce back, which gives it another time tha
 **Remainder.** A process checks every 30 s. So the restore is missed if no load followed the copy by more than a minute, or if the copy read the two keys during a renewal. A writer that runs through the restore, against the manual, notices up to 30 s late.
 `tools/known-issues/test_wrong_answers.py` shows the first. A restore of disks or to a new address still gives the same replies as the original did.
 
+An independent model tester showed two more: a copy from 0.6.0 has no marker, and a marker only changes with loads at its own spelling of the endpoint. Both stay open.
+One marker for all addresses would make every staging copy refuse loads, and deleting a marker leaves no trace.
+
 **Cost**, counted. Two GETs in parallel with a version's other checks, once in 30 s for each process. If the marker is due, a process's first version waits for three more requests beside its upload; later ones do not wait.
 
 **Tests.** `StoreCopyTest.aRestoreOfOnlyTheChangedKeysIsRefusedUntilItIsConfirmed` and `aDamagedRenewedMarkerIsNoRestore`.

@@ -31,7 +31,7 @@ final class RenewedMarker {
   static final Duration INTERVAL = Duration.ofSeconds(30);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RenewedMarker.class);
-  private static final String PREFIX = RestoreGuard.ORIGIN_KEY + "-renewals/";
+  static final String PREFIX = RestoreGuard.ORIGIN_KEY + "-renewals/";
   private static final String RECORD_SUFFIX = "-time";
 
   /** Keeps a key without a response from delaying a load in every interval. */

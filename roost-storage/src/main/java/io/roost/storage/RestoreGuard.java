@@ -294,13 +294,13 @@ public final class RestoreGuard {
                     WriteCondition.NONE)));
   }
 
-  /** Returns the corrupt keys, with which a restore is not detected, and an unreadable origin. */
+  /** Returns the corrupt keys, with which a restore is not detected, and unreadable markers. */
   public List<String> listCorruptKeys() {
     List<String> keys = new ArrayList<>();
     store.forEachObject(ORIGIN_KEY, retrier, object -> keys.add(object.key()));
     return keys.stream()
         .filter(key ->
-            (key.equals(ORIGIN_KEY) && isOriginUnreadable())
+            isUnreadable(key)
                 || readObject(key).filter(object -> decodeMarker(object).isEmpty()).isPresent())
         .toList();
   }
@@ -447,13 +447,16 @@ public final class RestoreGuard {
     }
   }
 
-  /** Returns whether each read of the origin key fails for the retry timeout, unlike others. */
-  private boolean isOriginUnreadable() {
+  /** Returns whether each read of a marker fails for the retry timeout, unlike others. */
+  private boolean isUnreadable(String key) {
     try {
-      var _ = retrier.call(() -> store.get(ORIGIN_KEY));
+      var _ = retrier.call(() -> store.get(key));
       return false;
     } catch (StoreException failure) {
-      if (failure.isTransient() && recoverOrigin().isPresent()) {
+      if (failure.isTransient()
+          && (key.equals(ORIGIN_KEY)
+              ? recoverOrigin().isPresent()
+              : key.startsWith(RenewedMarker.PREFIX) && readOrigin().isPresent())) {
         return true;
       }
       throw failure;

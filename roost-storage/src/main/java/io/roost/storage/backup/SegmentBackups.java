@@ -1,6 +1,8 @@
 package io.roost.storage.backup;
 
 import io.roost.bitmap.SegmentObject;
+import io.roost.protocol.ErrorCode;
+import io.roost.protocol.RoostException;
 import io.roost.storage.ObjectLoader;
 import io.roost.storage.RestoreGuard;
 import io.roost.storage.SegmentVersion;
@@ -11,6 +13,7 @@ import io.roost.storage.metadata.CatalogEntry;
 import io.roost.storage.metadata.HistoryKeyKind;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
+import io.roost.storage.metadata.PointerSettings;
 import io.roost.storage.metadata.StartRecord;
 import io.roost.storage.metadata.StoredPointer;
 import io.roost.storage.metadata.UpdateIds;
@@ -68,11 +71,11 @@ public final class SegmentBackups implements BackupSource {
         new MetadataReader(new UnreadableKeyStore(store, environment), environment.createRetrier());
     Optional<StoredPointer> stored =
         MetadataReader.ignoreCorruption(() -> metadata.readPointer(segment));
-    if (stored.filter(StoredPointer::isMissing).isPresent()
+    if (stored.filter(found -> found.pointer().getVersion() == 0).isPresent()
         && !announced.isUnknown()
         && announced.version() == 0
-        && metadata.listArchivedVersions(segment).isEmpty()) {
-      return restoreOmittedSegment(store);
+        && wasOmitted(store, metadata)) {
+      return restoreOmittedSegment(store, stored.get());
     }
     Pointer pointer =
         stored
@@ -87,13 +90,22 @@ public final class SegmentBackups implements BackupSource {
   }
 
   /**
-   * Restores the latest copy if it precedes the store's restore. Only the version floor then keeps
-   * the numbers that followed that copy from being used again.
+   * Returns whether the latest copy precedes the store's restore, whose version floor keeps the
+   * numbers that followed it from being used again. An interrupted repair leaves records of it.
    */
-  private boolean restoreOmittedSegment(ObjectStore store) {
-    long versionFloor = new RestoreGuard(store, environment.createRetrier()).readVersionFloor();
-    if (copies.isEmpty() || copies.getFirst().version() >= versionFloor) {
-      return false;
+  private boolean wasOmitted(ObjectStore store, MetadataReader metadata) {
+    long version = copies.isEmpty() ? 0 : copies.getFirst().version();
+    return version > 0
+        && version < new RestoreGuard(store, environment.createRetrier()).readVersionFloor()
+        && metadata.listArchivedVersions(segment).higher(version) == null;
+  }
+
+  private boolean restoreOmittedSegment(ObjectStore store, StoredPointer stored) {
+    if (!stored.isMissing()) {
+      throw new RoostException(
+          ErrorCode.CONFLICT,
+          "the restore omitted %s, which has had a cancellation, refusal or policy change since; delete %s and %s, repair it again, and then repeat those"
+              .formatted(segment, Pointer.getKey(segment), PointerSettings.getKey(segment)));
     }
     var _ =
         new SegmentRestorer(store, location, environment, new TransferProgress())

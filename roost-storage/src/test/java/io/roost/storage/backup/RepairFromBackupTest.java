@@ -14,6 +14,7 @@ import io.roost.storage.publish.IdUpdate;
 import io.roost.storage.publish.LoadOptions;
 import io.roost.storage.publish.PendingUpdate;
 import io.roost.storage.publish.Publisher;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
 import io.roost.storage.store.ObjectStore;
 import java.time.Instant;
 import java.util.List;
@@ -85,6 +86,21 @@ class RepairFromBackupTest extends BackupFixture {
             new Restore.Options(null, true),
             new TransferProgress());
     assertThat(report.omittedSegments()).containsExactly("vip");
+    var _ = new Publisher(restored, environment).cancelLoad("vip", "later");
+    assertFails(ErrorCode.CONFLICT, () -> repairSegment(restored));
+    restored.delete(Pointer.getKey("vip"));
+    restored.delete(PointerSettings.getKey("vip"));
+    for (String failedKey :
+        List.of(VersionRecord.getKey("vip", 4), PointerSettings.getKey("vip"))) {
+      ObjectStore interrupted =
+          createView(
+              restored,
+              (operation, key, request) ->
+                  operation == Operation.PUT && key.equals(failedKey)
+                      ? throwTimeout()
+                      : request.get());
+      assertFails(ErrorCode.STORE_UNAVAILABLE, () -> repairSegment(interrupted));
+    }
 
     assertThat(repairSegment(restored).pointer()).isEqualTo(publisher.readPointer("vip"));
 

@@ -51,6 +51,19 @@ class UnreadableOriginTest extends BackupFixture {
   }
 
   @Test
+  void aRebuildDeletesAnUnreadableRenewedMarker() {
+    assertThat(listKeys(KEY + "-renewals/")).hasSize(2);
+    for (String key : listKeys(KEY + "-renewals/")) {
+      var other = new RestoreGuard(createUnreadableView(store, key), environment.createRetrier());
+      assertThat(other.listCorruptKeys()).containsExactly(key);
+
+      assertThat(other.finishRestore(false, environment)).isEmpty();
+
+      assertThat(store.get(key)).isEmpty();
+    }
+  }
+
+  @Test
   void aRestoreIsNotOverlooked() {
     store.put(KEY, store.get(KEY).orElseThrow().content(), WriteCondition.NONE);
 
