@@ -15,6 +15,10 @@ Status 428 would have broken a documented request.
 searches the replacements since then for one with its query. If it finds one, it publishes the base unchanged, with that version's `source_versions`. The search runs on the base of the compare-and-swap, so it holds for concurrent freezes too.
 It needs no new note, and so covers the versions of earlier releases. A freeze that a repair has undone, or whose record is lost, applies again.
 
+A freeze that precedes its segment's undated ids is recorded as an update. The first version followed the links of additions to find it. An independent model reviewer showed that this missed a freeze that only removed ids,
+and blocked a list's events for 58 s after 1,000 versions. Now a bisection finds the first replacement of that time (`EventTimeTest.aRepeatFindsAFreezeThatPrecedesTheUndatedIdsInFewReads`).
+So such an early freeze is still united with its repeat if another replacement with exactly its time came first.
+
 Omitting the client's id was rejected, because it could no longer cancel a failed call. So was `conflict` for the second run, which would fail an ordinary retry of a job. If the second result won, the set would depend on the order of delivery.
 
 **Test.** `SegmentEndpointsTest.aResentDatedFreezeIsOneLoadUntilADeletion` and `aDatedFreezeKeepsItsFirstResultUnderAnotherLoadId`. The fault test repeats freezes of an operand that keeps changing.

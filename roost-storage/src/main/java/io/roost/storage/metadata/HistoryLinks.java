@@ -59,10 +59,10 @@ public final class HistoryLinks {
         pointer, startVersion, pointer.getVersion(), metadata::readRecordOrLost, kind);
   }
 
-  /** As above, for a version up to {@code lastVersion} that is of one of {@code kinds}. */
+  /** As above, for a version up to {@code lastVersion}. */
   public Optional<VersionRecord> findLatest(
-      Pointer pointer, long startVersion, long lastVersion, VersionKind... kinds) {
-    return findInRange(pointer, startVersion, lastVersion, metadata::readRecordOrLost, kinds);
+      Pointer pointer, long startVersion, long lastVersion, VersionKind kind) {
+    return findInRange(pointer, startVersion, lastVersion, metadata::readRecordOrLost, kind);
   }
 
   /**

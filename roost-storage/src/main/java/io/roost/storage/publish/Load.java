@@ -179,7 +179,9 @@ public final class Load {
   public IdSet applyReplacement(TimedReplacement timed) {
     replacement = timed;
     equalFreeze =
-        timed.findEqualFreeze(links, getPointer(), events.getState(getPointer())).orElse(null);
+        timed
+            .findEqualFreeze(metadata, links, getPointer(), events.getState(getPointer()))
+            .orElse(null);
     return equalFreeze == null ? timed.computeIds(events, getPointer(), readBase()) : readBase();
   }
 

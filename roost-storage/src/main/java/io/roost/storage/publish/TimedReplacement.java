@@ -7,6 +7,7 @@ import io.roost.protocol.RoostException;
 import io.roost.storage.metadata.EventTimeState;
 import io.roost.storage.metadata.Events;
 import io.roost.storage.metadata.HistoryLinks;
+import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionKind;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,29 +104,59 @@ public final class TimedReplacement {
    * @param state that of {@code pointer}
    */
   Optional<VersionRecord> findEqualFreeze(
-      HistoryLinks links, Pointer pointer, EventTimeState state) {
+      MetadataReader metadata, HistoryLinks links, Pointer pointer, EventTimeState state) {
     if (derivation.containsKey(INPUT_NOTE) || state.replacementStamp() != stamp) {
       return Optional.empty();
     }
-    // A replacement that precedes the undated ids is recorded as an update.
-    VersionKind[] kinds =
-        state.precedesUndatedIds(stamp)
-            ? new VersionKind[] {VersionKind.OVERWRITE, VersionKind.ADDITION}
-            : new VersionKind[] {VersionKind.OVERWRITE};
+    Predicate<VersionRecord> isEqual =
+        record ->
+            record.notes().entrySet().containsAll(derivation.entrySet())
+                && record.notes().keySet().containsAll(details.keySet())
+                && !links.isUndone(pointer, record.version());
     return Stream.iterate(
-            links.findLatest(pointer, state.baseVersion(), pointer.getVersion(), kinds),
+            links.findLatest(pointer, state.baseVersion(), VersionKind.OVERWRITE),
             Optional::isPresent,
             later ->
                 links.findLatest(
-                    pointer, state.baseVersion(), later.orElseThrow().version() - 1, kinds))
+                    pointer,
+                    state.baseVersion(),
+                    later.orElseThrow().version() - 1,
+                    VersionKind.OVERWRITE))
         .map(Optional::orElseThrow)
-        .takeWhile(
-            record -> EventTimeState.parseNote(record).orElse(state).replacementStamp() >= stamp)
-        .filter(record ->
-            record.notes().entrySet().containsAll(derivation.entrySet())
-                && record.notes().keySet().containsAll(details.keySet())
-                && !links.isUndone(pointer, record.version()))
-        .findFirst();
+        .takeWhile(this::mayHaveReachedStamp)
+        .filter(isEqual)
+        .findFirst()
+        // A replacement that precedes the undated ids is recorded as an update, so it has no link.
+        .or(() ->
+            state.precedesUndatedIds(stamp)
+                ? Optional.of(findFirstReplacement(metadata, pointer, state)).filter(isEqual)
+                : Optional.empty());
+  }
+
+  /** Finds the first replacement of this time by bisection, since that of a state never falls. */
+  private VersionRecord findFirstReplacement(
+      MetadataReader metadata, Pointer pointer, EventTimeState state) {
+    VersionRecord first = pointer.history().getLast();
+    long earlierVersion = state.baseVersion();
+    while (pointer.gaps().getSuccessor(earlierVersion) < first.version()) {
+      long middle =
+          Math.max(
+              pointer.gaps().getSuccessor(earlierVersion),
+              pointer.gaps().roundDown((earlierVersion + first.version()) / 2));
+      VersionRecord record = metadata.readRecordOrLost(pointer, middle);
+      if (mayHaveReachedStamp(record)) {
+        first = record;
+      } else {
+        earlierVersion = middle;
+      }
+    }
+    return first;
+  }
+
+  private boolean mayHaveReachedStamp(VersionRecord record) {
+    return EventTimeState.parseNote(record)
+        .map(state -> state.replacementStamp() >= stamp)
+        .orElse(true);
   }
 
   /** Returns the successor of {@code base}, which is the version of {@code pointer}. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,26 @@ class EventTimeTest extends StorageFixture {
             .containsExactlyInAnyOrder(computeExpectedIds(counted));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRepeatFindsAFreezeThatPrecedesTheUndatedIdsInFewReads(int frozenId) {
+    createSegment("list", 1);
+    publishEvent(publisher, new Event(2, true, 10));
+    Function<Integer, TimedReplacement> freeze =
+        id ->
+            new TimedReplacement(
+                IdSet.of(id), start.plusSeconds(20), Map.of("query", "q"), Map.of());
+    publisher.publishReplacement("list", freeze.apply(frozenId), EXPORT_OPTIONS);
+    IntStream.range(100, 300).forEach(id -> publishEvent(publisher, new Event(id, true, id)));
+    int[] ids = readIds("list");
+
+    int readCount =
+        countHistoryReads(cold -> cold.publishReplacement("list", freeze.apply(4), EXPORT_OPTIONS));
+
+    assertThat(readIds("list")).isEqualTo(ids).contains(frozenId).doesNotContain(2, 4);
+    assertThat(readCount).isLessThan(40);
   }
 
   @Test
