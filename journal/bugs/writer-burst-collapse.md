@@ -15,3 +15,6 @@ In one run of the tester's script on a busy machine, all 4,000 were acknowledged
 Cost: in a burst, an opt-out list's commit waits behind those of other segments. A writer with one core commits fewer small versions a second than before: at 100 additions a second to 400 segments, a tester saw a median of 4.7 s instead of 1.3 s, in one noisy run.
 
 Test: `SegmentQueuesTest.theCoresLimitTheRewritesOfSmallSegments`.
+
+**Still open on a saturated machine.** At a load average of about 120 on 32 cores, the tester's script failed before and after the fix of the probes: 3,010 and 2,624 additions had no reply in 90 s.
+With less load, and the writer started on its two cores, a similar burst was acknowledged in 56-77 s. The work is CPU-bound, and an addition whose caller has left still runs. No further fix was attempted.

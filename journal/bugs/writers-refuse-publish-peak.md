@@ -13,7 +13,8 @@ The loads that waited for a slot then filled `--max-loads`, so small ones got 42
 
 - A class's share is counted in MiB. A load holds the class's bound only while it reads, and then returns what its estimate does not need.
   If it grows again, it takes free memory of its class or waits for the next class, so the argument against deadlock is unchanged.
-- A Roaring input and a freeze report whole chunks, and a chunk is charged at most four bitmaps.
+- An undated Roaring replacement or freeze reports whole chunks, and a chunk is charged at most four bitmaps. At first updates were charged so too.
+  An independent model reviewer then exhausted the heap with 100 dense dated additions, which expand to lists of events (`SegmentLoaderTest.aDenseUpdateIsChargedByItsRows`).
 
 | Writers | Build | Loads/s from second 30 | p99, s | Waiting for memory |
 | ---: | --- | --- | --- | --- |

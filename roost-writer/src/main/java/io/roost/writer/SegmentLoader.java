@@ -152,7 +152,7 @@ public final class SegmentLoader {
         return load.repeatVersion(record ->
             record.equals(repeat.original()) && TimedReplacement.hasTime(record, request.asOf()));
       }
-      Content content = readContent(request.change(), observeRead(reservation));
+      Content content = readContent(request.change(), observeRead(reservation, true));
       checkRowCount(request, content.rowCount());
       reservation.releaseSurplus();
       load.setBeforeBaseDownload(base -> reservation.addBuffers(base.object().length()));
@@ -339,6 +339,11 @@ public final class SegmentLoader {
   }
 
   private ReadListener observeRead(ReadListener reservation) {
+    return observeRead(reservation, false);
+  }
+
+  /** Only an undated replacement {@code keepsChunks}. Other loads may list their ids. */
+  private ReadListener observeRead(ReadListener reservation, boolean keepsChunks) {
     return new ReadListener() {
       @Override
       public void addRows(long rowCount) {
@@ -348,8 +353,12 @@ public final class SegmentLoader {
 
       @Override
       public void addChunk(long rowCount) {
-        reservation.addChunk(rowCount);
-        progress.accept(rowCount);
+        if (keepsChunks) {
+          reservation.addChunk(rowCount);
+          progress.accept(rowCount);
+        } else {
+          addRows(rowCount);
+        }
       }
 
       @Override

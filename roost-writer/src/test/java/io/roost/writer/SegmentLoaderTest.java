@@ -35,7 +35,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -286,6 +288,27 @@ class SegmentLoaderTest {
     }
     assertFails(
         () -> budget.createReservation().addBuffers(9 << 20), ErrorCode.OVERLOADED, "of memory");
+  }
+
+  @Test
+  void aDenseUpdateIsChargedByItsRows() {
+    var nonWaiting = new SegmentLoader(publisher, _ -> {}, Duration.ZERO);
+    Function<Runnable, LoadRequest> createAddition =
+        duringRead ->
+            createRequest(
+                new SegmentChange.Update(
+                    listener -> {
+                      IntStream.range(0, 500).forEach(_ -> listener.addChunk(65_536));
+                      duringRead.run();
+                      return createSource("3").readIds(listener);
+                    },
+                    null));
+    Runnable second = () -> nonWaiting.publishSegment(createAddition.apply(() -> {}));
+
+    assertFails(
+        () -> nonWaiting.publishSegment(createAddition.apply(second)),
+        ErrorCode.OVERLOADED,
+        "of memory");
   }
 
   @Test
