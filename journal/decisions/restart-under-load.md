@@ -42,6 +42,9 @@ In the first 4 s of service, a third of the samples of the event loops and of th
 | The port opens when the catalog is loaded | No refusals beside the load, which took 3.5 cores here and 0.6 a reader at `peak`. No gain in failed checks was visible. **It opens the port 2 s later, and so flatters every figure that counts from the port.** | 1c5369e4 |
 | The training run restarts a fleet on disk caches | The 120 classes and lambdas of the disk cache were loaded from the jars. No gain in failed checks was visible. | 2eba86ab |
 
+The new order caused five bugs, since fixed: [in the heap](../bugs/warm-up-exhausts-heap.md), [in resident memory](../bugs/warm-up-passes-memory-limit.md), [with a port in use](../bugs/restart-binds-before-drain-ends.md),
+[with a slow catalog](../bugs/slow-catalog-keeps-port-closed.md) and [with a long warm-up](../bugs/long-warm-up-outlasts-warm-timeout.md).
+
 [The fleet's formation](fleet-formation.md), [the planner's saves and hot segments](peak-recovery.md) and [the client's timer](dense-recovery.md) changed at the same time.
 
 A lower priority was [rejected earlier](collapse-after-a-fault.md#cause-1-the-scheduler-is-fair) for Java threads, which delay safepoints. A compiler thread runs in native code. Its weight stays a ninth, because a reader on busy cores needs C2's code to get out of its overload.

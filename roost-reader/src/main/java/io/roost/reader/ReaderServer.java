@@ -37,6 +37,7 @@ import io.roost.reader.fleet.FleetSettings;
 import io.roost.reader.fleet.FleetStore;
 import io.roost.reader.fleet.PeerMessenger;
 import io.roost.reader.fleet.SystemScheduler;
+import io.roost.reader.fleet.planner.FleetTimeouts;
 import io.roost.reader.fleet.planner.Planner;
 import io.roost.reader.http.HttpApi;
 import io.roost.reader.net.Listener;
@@ -82,6 +83,10 @@ public final class ReaderServer implements AutoCloseable {
   /** How long a reader that has left the fleet waits for its requests in flight. */
   public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
+  /** How long a planner withholds traffic from a reader that has joined and is not warm. */
+  public static final Duration WARM_TIMEOUT =
+      FleetTimeouts.TICK.multipliedBy(FleetTimeouts.WARM_TIMEOUT_TICKS);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderServer.class);
   private static final int CATALOG_CONNECTIONS = 16;
   private static final int POINTER_CONNECTIONS = 64;
@@ -94,6 +99,9 @@ public final class ReaderServer implements AutoCloseable {
   private static final int BACKGROUND_QUEUE_SIZE = 32;
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** A longer download of the catalog must not fail the probes of {@code /healthz}. */
+  private static final Duration MAX_PORT_DELAY = Duration.ofSeconds(5);
+
   /** Opens a store client with a connection pool of its own. The reader closes it. */
   public interface StoreOpener {
     ObjectStore open(int maxConnections, Duration requestTimeout, ConnectionCheck check);
@@ -103,6 +111,8 @@ public final class ReaderServer implements AutoCloseable {
   private final ReaderServices services;
   private final HttpApi httpApi;
   private final Listener listener;
+
+  private volatile long warmUpHeapBytes;
 
   /** Must not run before the reader owns its port, since it registers that address. */
   private Runnable joinAction = () -> {};
@@ -119,11 +129,12 @@ public final class ReaderServer implements AutoCloseable {
   }
 
   /**
-   * Opens the port after the first attempt to load the catalog, or at once if it is 0. In the
-   * background, the reader then joins the fleet and loads its share.
+   * Opens the port after the first attempt to load the catalog or {@link #MAX_PORT_DELAY}, or at
+   * once if it is 0. In the background, the reader then joins the fleet and loads its share.
    *
    * @param warmUp until it completes, the reader is neither warm nor ready. The first query
-   *     completes it, because real traffic needs the CPU time and compiles the right code.
+   *     completes it, because real traffic needs the CPU time and compiles the right code. So does
+   *     a lack of memory: see {@link #setWarmUpHeapBytes}.
    */
   public ReaderServer(
       ReaderSettings settings,
@@ -142,7 +153,10 @@ public final class ReaderServer implements AutoCloseable {
       services = startServices(settings, diskSettings, stores, eventLoops, listener, warmUp);
       httpApi = new HttpApi(services);
       // Refusing a full load would take the CPU time that the catalog needs.
-      while (address.getPort() != 0 && services.resolver().isStarting()) {
+      long deadlineNanos = System.nanoTime() + MAX_PORT_DELAY.toNanos();
+      while (address.getPort() != 0
+          && services.resolver().isStarting()
+          && System.nanoTime() - deadlineNanos < 0) {
         LockSupport.parkNanos(START_POLL_INTERVAL.toNanos());
       }
       listener.startAccepting(
@@ -279,6 +293,7 @@ public final class ReaderServer implements AutoCloseable {
     var heap = new HeapBudget(memory.heapBytes());
     heap.addFixedHolder(resolver::getHeapBytes);
     heap.addFixedHolder(deriver::getHeapBytes);
+    heap.addFixedHolder(() -> warmUpHeapBytes);
     heap.addFixedHolder(listener::getRetainedBytes);
     heap.addFixedHolder(
         () -> (long) settings.getBytesPerConnection() * listener.getConnectionCount());
@@ -288,7 +303,11 @@ public final class ReaderServer implements AutoCloseable {
         "roost-maintenance",
         Duration.ofMillis(MAINTENANCE_INTERVAL_MILLIS),
         () -> {
-          heap.updateLimits();
+          if ((!heap.updateLimits() || memoryMonitor.isExhausted()) && warmUp.complete(null)) {
+            LOGGER.info(
+                "Ending the warm-up, which does not fit in --memory-limit of {} MiB",
+                memory.limitBytes() >> 20);
+          }
           cache.runMaintenance();
           fills.runMaintenance();
         });
@@ -454,6 +473,14 @@ public final class ReaderServer implements AutoCloseable {
    */
   public void enforceMemoryLimit() {
     services.memoryMonitor().startSampling();
+  }
+
+  /**
+   * Charges the warm-up's objects to the heap's budget, until a call with 0. The reader ends the
+   * warm-up if that budget is exceeded, or if it has no cache left to release for the memory limit.
+   */
+  public void setWarmUpHeapBytes(long heapBytes) {
+    warmUpHeapBytes = heapBytes;
   }
 
   /** Returns the address that peers and clients use. */

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,26 @@ class AddressReuseTest {
       LockSupport.parkNanos(10_000_000);
     }
     return false;
+  }
+
+  @Test
+  void readerPassesItsHealthProbeDuringALongDownloadOfTheCatalog() throws Exception {
+    var download = new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.MINUTES);
+    fleet.storeHook =
+        key -> {
+          if (key.equals(CatalogHead.KEY)) {
+            download.join();
+          }
+        };
+    ReaderServer reader = fleet.createReader(createSettings(reserveAddress()));
+    var api = new DocumentedApi(reader, "");
+
+    assertThat(download).isNotDone();
+    api.sendRequest("GET", "/healthz", "", 200);
+    assertThat(reader.isReady()).isFalse();
+
+    download.complete(null);
+    waitUntil(reader::isReady);
   }
 
   private static boolean isOpen(HostPort address) {

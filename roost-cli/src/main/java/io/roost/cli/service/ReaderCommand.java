@@ -5,7 +5,7 @@ import io.roost.cli.options.ClientOptions;
 import io.roost.cli.options.Sizes;
 import io.roost.cli.options.StoreOptions;
 import io.roost.cli.options.TokenSources;
-import io.roost.cli.warmup.ReaderWarmUp;
+import io.roost.cli.warmup.WarmUpSchedule;
 import io.roost.client.connection.ConnectionOptions;
 import io.roost.client.connection.Transports;
 import io.roost.protocol.Arguments;
@@ -21,7 +21,6 @@ import io.roost.storage.store.StoreLocation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,11 +122,10 @@ final class ReaderCommand implements Callable<Integer> {
     StoreLocation location = store.getLocation();
     Arguments.checkRange("--warm-up", warmUpSeconds, 0, MAX_WARM_UP_SECONDS);
     CompilerPriority.lowerOptimizingCompiler();
-    var warmUp = new CompletableFuture<Void>();
-    if (warmUpSeconds == 0) {
-      warmUp.complete(null);
-    }
-    var server = new ReaderServer(settings, diskSettings, location::openForPolling, warmUp);
+    var warmUp = new WarmUpSchedule(Duration.ofSeconds(warmUpSeconds));
+    warmUp.runBeforeReader();
+    var server =
+        new ReaderServer(settings, diskSettings, location::openForPolling, warmUp.getEnd());
     server.enforceMemoryLimit();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drainServer(server), "roost-drain"));
     LOGGER.info(
@@ -136,12 +134,7 @@ final class ReaderCommand implements Callable<Integer> {
         server.getAddress(),
         settings.memory().cacheBytes() >> 20,
         settings.memory().limitBytes() >> 20);
-    // By then a fleet under load has sent a query, and sample requests would only delay it.
-    server.awaitFirstPlan();
-    if (!warmUp.isDone()) {
-      ReaderWarmUp.warmUp(Duration.ofSeconds(warmUpSeconds), warmUp);
-    }
-    warmUp.complete(null);
+    warmUp.runBesideReader(server);
     Thread.currentThread().join();
     return 0;
   }

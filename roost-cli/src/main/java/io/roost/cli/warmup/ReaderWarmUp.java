@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * hits, misses, forwarded checks and counts. Interpreted, that code cannot keep up with a full
  * load.
  */
-public final class ReaderWarmUp {
+final class ReaderWarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderWarmUp.class);
 
   /** Takes the methods of a native check past the optimizing compiler's invocation threshold. */
@@ -59,21 +59,23 @@ public final class ReaderWarmUp {
     this.trainingDirectory = trainingDirectory;
   }
 
-  /** Warms up until {@code timeout} or until {@code end} completes. A failure is only logged. */
-  public static void warmUp(Duration timeout, CompletableFuture<Void> end)
-      throws InterruptedException {
-    var warmUp = new ReaderWarmUp(null);
+  /**
+   * Runs the remaining rounds until {@code timeout} or until {@code end} completes, and returns
+   * whether none remain. A failure is only logged.
+   */
+  boolean warmUp(Duration timeout, CompletableFuture<Void> end) throws InterruptedException {
     long startNanos = System.nanoTime();
     try {
-      warmUp.runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION), end);
+      runWithoutLogging(ROUND_COUNT, timeout.minus(SHUTDOWN_DURATION), end);
       LOGGER.info(
           "Warmed up with {} of {} rounds of sample requests in {} ms",
-          warmUp.getCompletedRoundCount(),
+          getCompletedRoundCount(),
           ROUND_COUNT,
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (ExecutionException failure) {
       LOGGER.warn("The warm-up failed, so the first requests will be slower", failure.getCause());
     }
+    return getCompletedRoundCount() == ROUND_COUNT;
   }
 
   int getCompletedRoundCount() {
@@ -82,6 +84,7 @@ public final class ReaderWarmUp {
 
   void runWithoutLogging(int roundCount, Duration timeout, CompletableFuture<Void> end)
       throws InterruptedException, ExecutionException {
+    isCancelled = false;
     // The temporary readers' membership changes would read like those of the real fleet.
     try (var filter = new StandardErrorFilter();
         // An interrupt ends the socket reads of a virtual thread too.

@@ -47,8 +47,11 @@ public final class HeapBudget {
     elasticBudgets.add(new ElasticBudget(maxBytes, minShare, shareSetter));
   }
 
-  /** Fits the elastic budgets into what the fixed holders leave. */
-  public void updateLimits() {
+  /**
+   * Fits the elastic budgets into what the fixed holders leave, and returns false if even their
+   * minimums exceed that.
+   */
+  public boolean updateLimits() {
     long excessBytes =
         fixedHolders.stream().mapToLong(LongSupplier::getAsLong).sum()
             + elasticBudgets.stream().mapToLong(ElasticBudget::maxBytes).sum()
@@ -59,5 +62,6 @@ public final class HeapBudget {
       excessBytes -= cutBytes;
       budget.shareSetter.accept(1 - (double) cutBytes / (double) budget.maxBytes);
     }
+    return excessBytes <= 0;
   }
 }

@@ -103,6 +103,11 @@ public final class MemoryMonitor implements AutoCloseable {
     return intervalCount;
   }
 
+  /** Returns whether the process is within {@link #MARGIN_BYTES} of its limit without a cache. */
+  public boolean isExhausted() {
+    return cacheLimitBytes == 0;
+  }
+
   public MemoryStatistics getStatistics() {
     return new MemoryStatistics(
         cacheLimitBytes, plan.cacheBytes(), reclaimedBytes.get(), maxGrowthBytes.get());

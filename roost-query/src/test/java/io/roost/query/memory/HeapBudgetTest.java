@@ -22,7 +22,7 @@ class HeapBudgetTest {
     double[][] rows = {{4, 1, 1}, {9, 0.75, 1}, {34, 0.5, 0.5}, {60, 0.5, 0.25}, {0, 1, 1}};
     for (double[] row : rows) {
       fixedBytes.set((long) (row[0] * MIB));
-      heap.updateLimits();
+      assertThat(heap.updateLimits()).isEqualTo(row[0] <= 44);
       assertThat(shares).containsExactly(new double[] {row[1], row[2]}, within(1e-6));
     }
   }

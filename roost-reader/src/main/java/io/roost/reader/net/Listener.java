@@ -19,11 +19,13 @@ import io.roost.protocol.ErrorCode;
 import io.roost.protocol.RoostException;
 import io.roost.server.ConnectionLimiter;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,11 @@ public final class Listener implements AutoCloseable {
 
   /** Autotuning would let each connection queue up to 32 MiB of requests in the kernel. */
   private static final int SOCKET_RECEIVE_BUFFER_BYTES = 96 << 10;
+
+  /** A predecessor on the same port keeps it while it drains, for about 3 s in an idle fleet. */
+  private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration BIND_RETRY_INTERVAL = Duration.ofMillis(50);
 
   /**
    * The limits and the TLS identity of all connections.
@@ -81,7 +88,6 @@ public final class Listener implements AutoCloseable {
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
                 new WriteBufferWaterMark(
                     Connection.MAX_UNSENT_BYTES / 2, Connection.MAX_UNSENT_BYTES))
-            .handler(limiter)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -93,7 +99,12 @@ public final class Listener implements AutoCloseable {
   }
 
   private Channel bindChannel() {
+    long deadlineNanos = System.nanoTime() + BIND_TIMEOUT.toNanos();
     ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
+    while (!binding.isSuccess() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(BIND_RETRY_INTERVAL.toNanos());
+      binding = bootstrap.bind(address).awaitUninterruptibly();
+    }
     if (!binding.isSuccess()) {
       throw new RoostException(
           ErrorCode.INTERNAL,
@@ -101,7 +112,8 @@ public final class Listener implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), binding.cause().getMessage()),
           binding.cause());
     }
-    return binding.channel();
+    // Each attempt has a channel of its own, and the limiter can join only one pipeline.
+    return binding.channel().pipeline().addFirst(limiter).channel();
   }
 
   /**
