@@ -7,4 +7,7 @@ So a zone that had lost the store kept its slots for good, and every caller had 
 
 **Fix.** Throttling keeps reaching further readers, and a partition does not. A minority that has gained no member for 10 s is treated like one reader, and is removed 2 s later. If another reader becomes stale, they return, as one did before.
 
-**Tests.** `MembershipTest.removesAMinorityThatHasLostTheStoreForTwelveSeconds` and `removesNoReaderWhileTheStoreFailsHalfOfThemOrFurtherOnes`. It was not run with processes.
+**A related defect.** In an outage of all, a member whose report fails once cannot read the lease, and so only answers probes. If all but the planner did, it took itself for the only stale reader and left the list.
+One run of the `outage` scenario on starved cores logged such a removal. Those members now count as affected.
+
+**Tests.** `removesNoReaderInAnOutageWhileTheOthersOnlyAnswerProbes`, `MembershipTest.removesAMinorityThatHasLostTheStoreForTwelveSeconds` and `removesNoReaderWhileTheStoreFailsHalfOfThemOrFurtherOnes`. It was not run with processes.

@@ -140,12 +140,14 @@ final class Membership {
       entry.staleTicks = entry.status != null && entry.status.isStale() ? entry.staleTicks + 1 : 0;
     }
     Set<Member> stale = Set.copyOf(listMembers(entry -> entry.staleTicks > 0));
-    boolean isStable = staleMembers.containsAll(stale) && 2 * stale.size() < entries.size();
+    // A member that only answers probes may be unable to read the lease.
+    int affectedCount = stale.size() + listMembers(entry -> entry.isOnlyProbed).size();
+    boolean isStable = staleMembers.containsAll(stale) && 2 * affectedCount < entries.size();
     stableStaleTicks = isStable ? stableStaleTicks + 1 : 0;
     staleMembers = stale;
     // A store that fails or throttles several readers would fail their successors too. A network
     // partition differs in that it keeps affecting the same ones.
-    if (stale.size() > 1 + entries.size() / 100 && stableStaleTicks < MULTIPLE_STALE_TICKS) {
+    if (affectedCount > 1 + entries.size() / 100 && stableStaleTicks < MULTIPLE_STALE_TICKS) {
       entries.values().forEach(entry -> entry.staleTicks = 0);
     }
     int suspectCount = listSuspects().size();

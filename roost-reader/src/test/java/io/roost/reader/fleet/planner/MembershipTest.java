@@ -3,6 +3,7 @@ package io.roost.reader.fleet.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roost.protocol.Member;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class MembershipTest {
@@ -99,6 +100,20 @@ final class MembershipTest {
       fleet.runSeconds(5);
       assertThat(fleet.getServingMembers()).hasSize(12);
     }
+  }
+
+  /** After one failed report, a member cannot report until it has read the lease. */
+  @Test
+  void removesNoReaderInAnOutageWhileTheOthersOnlyAnswerProbes() {
+    List<Member> others = List.copyOf(fleet.reportingMembers.subList(1, 12));
+    fleet.reportingMembers.removeAll(others);
+    fleet.staleMembers.addAll(fleet.reportingMembers);
+    for (int second = 0; second < 20; second++) {
+      others.forEach(member -> fleet.planner.recordProbeReply(member, false));
+      fleet.runSeconds(1);
+    }
+
+    assertThat(fleet.getServingMembers()).hasSize(12);
   }
 
   @Test
