@@ -24,7 +24,7 @@ With 19,000 it moved in 1 of 4 fleets, while a build shared their three cores. T
 **Open after the third fix.** Large batches in consecutive seconds have the same counts as the start of a campaign, so the scenario can still fail. Loading the moved
 replica from a peer is no fix: it already does, and the scenario counts fills too.
 
-At af2b2c16, seed 77101 had 12, 9 and 2 fetches after 3 of 11 outages, two of them idle, with no miss and no lost byte. One recovery took 2,037 ms on those shared cores, which no later run repeated.
+At af2b2c16, seed 77101 had 12, 9 and 2 fetches after 3 of 11 outages, two of them idle, with no miss and no lost byte. One recovery took 2,037 ms on those shared cores.
 
 **Fourth fix.** By then the readers discounted batches instead of the planner. I ran that seed again with a log of every plan and fetch: 3 of 12 outages failed, and the rules changed about 85 times in 200 s. There were three causes.
 
@@ -35,6 +35,8 @@ At af2b2c16, seed 77101 had 12, 9 and 2 fetches after 3 of 11 outages, two of th
 | At the edge of the budget, a rule came and went every second. A segment bought its copy with the bytes that an earlier one had freed by moving to ranges. With a rule it counted double, came before that one, and found no bytes. | Segments that free bytes move first. |
 
 With all three, the same run passed, and no rule changed after the first seconds. They were not run one at a time. CI now runs the scenario.
+At CI's rate, seed 77101 passed twice beside another cluster on the same four cores, and seed 9021 passed alone, with recoveries of at most 472 ms.
+**Seed 9021 failed beside the `fleet` scenario,** whose restarts starved those cores: one recovery took 2,071 ms, with 5 misses and 5 fetches. I did not trace it further. `lossy` likewise failed only beside a second cluster, so each has a lane of its own.
 A segment with steady traffic and a large batch less often than every 7 s is now rated without those batches. Three within seconds still move a replica, as the start of a campaign must.
 
 **Failed attempts.** I first guessed that partly empty intervals around an outage reorder the rates. Ignoring drops that all segments share

@@ -25,3 +25,5 @@ The fleet check then ends at about the same time as the last lane, so a further 
 
 **Result.** b40177d3 took 1,014 s: `verify` ended after 488, the fault check took 339, and the last checks 185.
 One test failed in that run, because `ReaderMemoryProcessTest` assumed that the reader had read 600 partial batches by the time that the last was sent. It now waits for the first refusal.
+
+The `outage` and `lossy` checks took 164 and 88 s on four cores. Each has a lane of the last phase, because both failed when a second cluster shared those cores. That should add about a minute.
