@@ -199,6 +199,7 @@ final class VersionLifecycle {
         trimmedHitRate = Math.max(trimmedHitRate, versions.get(i).history.fleetRate);
         removeVersion(versions.get(i));
       }
+      prefetcher.dropJobsOfRemovedVersions();
     }
   }
 

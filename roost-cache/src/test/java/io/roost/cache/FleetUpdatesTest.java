@@ -59,6 +59,21 @@ class FleetUpdatesTest {
   }
 
   @Test
+  void dropsThePrefetchJobsOfVersionsThatTheMetadataBudgetRemoves() {
+    fixture.refusesPrefetch = true;
+    var prefetcher = fixture.cache.controller.versions.prefetcher;
+    for (int index = 0; index < 100; index++) {
+      var _ = fixture.applyRate(addObject("s" + index, 1000), 1000);
+    }
+    fixture.runTasks();
+    assertThat(prefetcher.getJobCount()).isGreaterThan(90);
+
+    fixture.cache.setMetadataLimit(1);
+    fixture.cache.controller.versions.enforceMetadataBudget();
+    assertThat(prefetcher.getJobCount()).isZero();
+  }
+
+  @Test
   void looksUpNoUnknownSegmentWhileTheMetadataBudgetIsFull() {
     var _ = fixture.applyRate(addObject("known", 1000), 1);
     fixture.runTasks();

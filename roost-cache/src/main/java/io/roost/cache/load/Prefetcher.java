@@ -244,6 +244,16 @@ public final class Prefetcher {
     index.listVersions().forEach(this::considerVersion);
   }
 
+  /** A queued job retains its version, which the metadata budget no longer counts once removed. */
+  public void dropJobsOfRemovedVersions() {
+    jobs.removeIf(job -> job.key.version.isRemoved);
+    jobsByKey.keySet().removeIf(key -> key.version.isRemoved);
+  }
+
+  public int getJobCount() {
+    return jobs.size();
+  }
+
   public void startTick() {
     isPaused = false;
     pacedTicks = Math.max(0, pacedTicks - 1);
