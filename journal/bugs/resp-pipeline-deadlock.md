@@ -30,3 +30,8 @@ redis-py and Jedis send a whole pipeline before they read. Beyond about a millio
 the reader keeps further replies in memory: up to 32 MiB, compressed to at most 1 MiB, while half of its connection buffers are
 free. Answers among them wait for the end of a store outage. If replies then stay unread for 60 s, the remaining commands get
 `-TRYAGAIN overloaded`. Pipelines of up to 100,000 ids avoid these delays.
+
+## The stall of 60 s stays
+
+With redis-py, random members and a 512 MiB reader, 2 and 5 million ids took 5 and 8 s without a refusal. Of 9 million, 3.3 million were refused after 66 s.
+No change was made. Until its TCP window reopens, a slow consumer sends the reader the same bytes as a blocked one, so a quicker refusal would repeat the failed attempt above.

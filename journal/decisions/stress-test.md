@@ -28,12 +28,19 @@ It writes no trace, whose format holds only that test's segments, and judges eac
 
 **Not covered.** Disk caches, version constraints, event time, large loads under overload, and collections, which would find catalog entries without pointers. `roost_request_timeouts_total` is only reported: on few cores, checks do miss the Java client's 5 s.
 
-## Two rules that depended on speed
+## Rules that depended on speed
 
 - 4,000 TLS connections at once got 3,455 resets from a writer that shared four cores with a build, probably by its handshake timeout. A health check now paces a burst, and TLS has a smaller one. The resets remain a known issue.
 - The RESP transport's socket timeout of 60 s failed eight counts of seed 502, on about one core. Counts have no such deadline, so the stress test passes its own.
+- Pipelined RESP batches missed the 70 s on two cores. The time had run from their sending, but a reader reads only about two at once. It now runs from the previous reply. A real stall was not ruled out.
 
 ## Results
 
 The first two runs [made the planner exit](../bugs/widest-batch-exceeds-its-charge.md). After that fix, seeds 502 and 504 passed, and 503 and 2 with TLS, each with one round on four cores.
 The readers peaked at 489-491 MiB, and every budget was idle within 1 s. A run took 125-152 s, of which 45-70 were set-up.
+
+**Planted errors.** Two patched builds had five errors, and each was reported under its own rule: a flipped answer in cold batches, a leak of one byte a page, RESP refusals without a hint, a cache that ignores the memory limit, and lost replies.
+Replies that were lost once in 1,000 waiting requests went unnoticed in one round, which has few such requests. One in 20 was reported.
+
+**No run of 30 minutes has passed.** Seed 501 [made the planner exit](../bugs/prefetch-jobs-retain-removed-versions.md) after 11 minutes, on cores that it shared with those builds.
+Counts and splits also outlasted their 2-4 minutes, so in a run of several rounds that rule does depend on the machine's speed.

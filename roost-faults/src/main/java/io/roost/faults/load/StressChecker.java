@@ -34,11 +34,7 @@ public final class StressChecker {
       CompletableFuture<Response> response,
       Duration deadline,
       boolean mayDisconnect,
-      Predicate<Response> isExact) {
-    Call {
-      response = response.copy().completeOnTimeout(TIMEOUT, deadline.toSeconds(), TimeUnit.SECONDS);
-    }
-  }
+      Predicate<Response> isExact) {}
 
   private final Report report;
   private final Map<String, Map<Outcome, Long>> countsByWorkload = new ConcurrentSkipListMap<>();
@@ -47,9 +43,16 @@ public final class StressChecker {
     this.report = report;
   }
 
-  /** Waits for the response to {@code call}, and records any violation. */
+  /**
+   * Waits for the response to {@code call}, and records any violation. The deadline starts now,
+   * since a reader starts that of a pipelined command only when it has room to read it.
+   */
   Response checkCall(Call call) {
-    Response response = call.response().join();
+    Response response =
+        call.response()
+            .copy()
+            .completeOnTimeout(TIMEOUT, call.deadline().toSeconds(), TimeUnit.SECONDS)
+            .join();
     Outcome outcome = response.outcome();
     countsByWorkload
         .computeIfAbsent(call.workload(), _ -> new ConcurrentSkipListMap<>())
