@@ -11,4 +11,4 @@ I rejected `SO_REUSEPORT`, with which two readers would answer at one address. A
 
 **Cost.** An address that cannot be bound is reported after 5 s, also with `--warm-up 0`. A script must still wait for the exit if the drain is longer, as in 0.6.0.
 
-**Test.** `BindRetryTest`, which fails without the fix.
+**Test.** `BindRetryTest`, which fails without the fix. On busy cores, where a start is slower, the tester's script failed one of four runs before the fix and none of four after it.

@@ -18,4 +18,5 @@ If even their minimums do not fit, the reader ends the warm-up and logs that. It
 The 26 MiB are a constant, which must follow a change of the sample traffic.
 
 **Tests.** `WarmUpMemoryTest.warmUpTakesHeapFromTheElasticBudgetsAndEndsIfTheyHaveTooLittle` and `WarmUpScheduleTest.endsTheRoundsIfTheHeapHoldsOnlyTheReader` fail without the charge.
-The tester's script passes with the fix.
+The tester's script passes with the fix, **but also just before it**: after 27a54bfc had moved most of a large catalog off the heap, none of three starts at 512 MiB and three at 400 MiB crashed, on busy cores.
+The cause remained, and [still showed in resident memory](warm-up-passes-memory-limit.md).
