@@ -13,5 +13,6 @@ An addition that was sent and acknowledged in between counted as earlier, so `pu
 **Remainder.** Bash before version 5 has no such clock, and a wall clock that jumps back during the start hides that time. The load then starts as before.
 
 **Cost.** Those 0.3 s also absorbed skew. A command that directly follows another machine's version now gets a needless `conflict` at a smaller difference of the two wall clocks.
+A second independent model tester got it in 5 of 5 tries with a writer 0.5 s ahead, against none before, and not at 0.3 s ahead or 0.5 s behind.
 
 **Test.** `LoadFlagsTest`.

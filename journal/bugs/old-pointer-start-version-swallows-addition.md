@@ -7,6 +7,7 @@ The retry cannot be told from a delayed copy, so the number must never go back. 
 Always verifying was rejected: it takes a second round trip, and two more whenever a busy list publishes between them.
 The form with parameters is unchanged, because the clients that use it send a load id.
 
-**Cost.** A read of the catalog, which concurrent requests share, in parallel with the pointer's.
+**Cost.** A read of the catalog, which concurrent requests share, in parallel with the pointer's. A second independent model tester found that the request now waits while the store throttles `catalog/`,
+for over 60 s. No load is acknowledged during that time either.
 
 **Test.** `PointerDamageTest.noStartVersionIsReadFromADamagedPointer`.

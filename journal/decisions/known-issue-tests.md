@@ -14,8 +14,9 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | One reader has over 1.5 times the mean load | `LOAD_BALANCE` |
 | A repair fails as damaged in transit | `TransitDamageTest` |
 | A stream of additions gets 429 | `HedgedStoreTest`, for the cause only |
-| A deletion keeps getting `conflict` | `UpdateRulesTest` |
-| A dry run succeeds | `SegmentEndpointsTest` |
+| [A deletion keeps getting `conflict`](../bugs/deletion-starves.md) | `UpdateRulesTest.aDeletionNeverPassesAnAdditionThatFollowsItsStart`, since P11 requires it |
+| [A cancelled load commits on a pointer that was put back](../bugs/old-pointer-commits-cancelled-load.md) | `PointerDamageTest` |
+| `verify` calls an intact object corrupt | `TransitDamageTest` |
 | Three more store reads for each load | `AbortTest` |
 | `conflict` without a competing load | `LoadStartTest` |
 | An intact `s3://` input is refused | `ObjectChecksumTest` |
@@ -25,10 +26,9 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | An update's ids are deleted early | `LifetimeTest` |
 | `verify` or `gc` takes minutes to fail | `RetryBudgetTest` |
 | A disk cache reads a whole version | `DiskChangeTest` |
-| Only 380 segments are served; a segment that becomes hot is read several times | `tools/known-issues/test_availability.py` |
+| Only 380 segments are served | `CatalogDamageTest` |
+| A segment that becomes hot is read several times | `tools/known-issues/test_availability.py`, the only one that is not strict |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
-| [An overloaded planner loses its lease](../bugs/overloaded-planner-loses-lease.md) | `PlannerTest` |
-| [An unreadable origin key stops commands](../bugs/unreadable-origin-stops-commands.md) | `StorePinTest` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
 | [An overstated event time overrules later events](../bugs/wrong-event-time.md) | `EventTimeTest` |
@@ -39,7 +39,7 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | [A start accepts a truncated token file](../bugs/partial-token-file-grants-all-rights.md) | `TokenFileTest` |
 | [go-redis takes a partial count for a reply](../bugs/go-redis-partial-line.md) | `RedisClientFaultTest` |
 | [An export with a small operand reads much of the large one](../bugs/small-operand-reads-most-of-large.md) | `ScanServiceTest` |
-| `verify` misses a lost start or abort record; a backup below an unmounted volume succeeds; a location accepts a restored copy at the same address | `BackupKnownIssuesTest`, three |
+| `verify` misses a lost start record; a backup below an unconfigured mount point succeeds; a location accepts a restored copy at the same address | `BackupKnownIssuesTest`, three |
 | [A copy in progress loads if it has its `_SUCCESS`](../bugs/partial-export-loads.md) | `ExportListingTest` |
 | [Cut-off text](../bugs/silent-text-loss.md), [ids in directory names](../bugs/partition-holds-ids.md) or [a wrong `--quoting`](../bugs/wrong-quoting-option.md) load wrong ids | `test_an_input_with_the_bytes_of_a_valid_one_is_refused` in `tools/known-issues/test_inputs.py` |
 | [A summary row loads as an id](../bugs/total-loads-as-id.md) | Two cases of `test_a_total_with_an_unknown_label_is_refused`, in the same file |
@@ -54,7 +54,8 @@ The other expected failures in `tools/known-issues` show the [assumptions](../..
 | --- | --- | --- |
 | The loss of a zone or a start at the peak rate; `dense`; other clients' slow checks; a slow export; `@latest`; a writer's `/healthz` | They depend on the machine's speed | `roost bench` and its scenarios, except the last |
 | Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
-| [Writers refuse the publish peak](../bugs/writers-refuse-publish-peak.md) | It has shown only on 48 machines | `roost bench --scale peak` |
+| [Additions wait over 90 s](../bugs/writer-burst-collapse.md) | It needs a writer that lacks CPU | |
+| `GET /version` waits; a dated freeze is united after a repair; the start under an old Bash; a reader after its endpoint's return or a new `guard/origin`; [a restore of changed keys from 0.6.0](../bugs/incremental-restore-undetected.md) | No test was written | |
 | Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
 | `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
 | A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |
