@@ -22,6 +22,6 @@ The collector can fill only 103 MiB, so 12 were free after a cycle. And 42% of a
 | The first two changes | 78-80 | 6.7 s |
 | All three, and the next bug's fix | 77 | 2.6 s |
 
-The [stress test](../decisions/stress-test.md) then made the same reader exit again, for [another cause](widest-batch-exceeds-its-charge.md), and a long run for [a third](prefetch-jobs-retain-removed-versions.md), which is partly open.
+The [stress test](../decisions/stress-test.md) then made the same reader exit again, for [another cause](widest-batch-exceeds-its-charge.md), and a long run for [a third](prefetch-jobs-retain-removed-versions.md), which is partly open. [A fourth](planner-large-array-fails-in-a-full-heap.md) is open.
 
 **Test.** `FullCatalogHeapTest` builds the catalog and adds up the planner's heap. It fails without either of the first two changes.

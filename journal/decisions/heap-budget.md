@@ -51,4 +51,4 @@ A full catalog then has 16 MiB on the heap instead of 41, and a planner with eve
 A lookup reads a `ByteBuffer` instead of an array, but a cached check makes none. Nothing was timed.
 
 **What remains.** At most a third of the memory that the plan leaves for the cache may go to the catalog, so below a limit of about 420 MiB more of it stays on the heap, and at 336 nearly all.
-The copy of the planner's rates during a save, up to 11 MiB, is not charged; it fits the collector's quarter.
+The copy of the planner's rates during a save, up to 11 MiB, is not charged, and [probably still causes exits](../bugs/planner-large-array-fails-in-a-full-heap.md).

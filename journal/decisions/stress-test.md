@@ -43,4 +43,5 @@ The readers peaked at 489-491 MiB, and every budget was idle within 1 s. A run t
 Replies that were lost once in 1,000 waiting requests went unnoticed in one round, which has few such requests. One in 20 was reported.
 
 **No run of 30 minutes has passed.** Seed 501 [made the planner exit](../bugs/prefetch-jobs-retain-removed-versions.md) after 11 minutes, on cores that it shared with those builds.
-Counts and splits also outlasted their 2-4 minutes, so in a run of several rounds that rule does depend on the machine's speed.
+After a fix, seed 507 had [another exit](../bugs/planner-large-array-fails-in-a-full-heap.md) within nine minutes, on four cores of its own.
+In both runs, counts and splits also outlasted their 2-4 minutes, so in a run of several rounds that rule does depend on the machine's speed.
