@@ -6,7 +6,7 @@ A known issue, listed by an independent model reader.
 
 **Cause.** A deletion conflicts with every version after its start. Yet the writer queued it behind the commit in progress, and a stream always has one.
 
-**Fix.** A deletion takes no ticket and joins no queue. While it runs, its process's updates wait before their swaps, and afterwards get `segment_not_found`. None of them had been acknowledged.
+**Fix.** A deletion takes no ticket and joins no queue. While it runs, its process's updates wait before their [first swaps](refused-deletions-starve-additions.md), and afterwards get `segment_not_found`. None of them had been acknowledged.
 In the same set-up, each of 8 segments was deleted at the first or second try, and no addition after the start version was acknowledged.
 
 **Why the other conflicts are right.** Suppose that an addition commits after the deletion's start version, and is acknowledged.

@@ -115,10 +115,16 @@ final class LockedBase implements AutoCloseable {
     Load load = createLoad(options, lookup);
     load.setListener(
         new PointerTransaction.SwapListener() {
+          private boolean hasAwaitedDeletions;
+
           @Override
           public void beforeSwap() {
             StorageEnvironment.joinFuture(deferredRead);
-            publisher.awaitDeletions();
+            // A refused deletion changes the pointer's ETag, so a swap that waits for it fails.
+            if (!hasAwaitedDeletions) {
+              hasAwaitedDeletions = true;
+              publisher.awaitDeletions();
+            }
           }
 
           @Override
@@ -135,6 +141,10 @@ final class LockedBase implements AutoCloseable {
 
   void recordResult(VersionRecord record) {
     lease.recordResult(record);
+  }
+
+  void recordLoss() {
+    lease.recordLoss();
   }
 
   @Override

@@ -229,7 +229,7 @@ final class SegmentPublisher {
 
   /**
    * Conflicts with any version after the start, so it waits for no update. Instead this process's
-   * updates wait for it before their swaps.
+   * updates wait for it before their first swaps.
    */
   VersionRecord deleteSegment(LoadOptions options) {
     var isDone = new CompletableFuture<Boolean>();
@@ -287,6 +287,7 @@ final class SegmentPublisher {
           lease.recordResult(record);
           return record;
         } catch (AttemptLostException loss) {
+          lease.recordLoss();
           if (!isRebased && settleConflict(options)) {
             throw loss;
           }

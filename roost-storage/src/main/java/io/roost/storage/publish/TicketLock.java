@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
  * caller proceeds, and the pointer's compare-and-swap decides.
  *
  * <p>A ticket's timeout is a guess from earlier loads. A process whose last two leases both
- * outlasted it without a commit therefore writes an extension, which a waiter reads before it
- * proceeds. The holder renews it, so that a waiter can tell a long attempt from a dead process.
+ * outlasted it and lost to another commit therefore writes an extension, which a waiter reads
+ * before it proceeds. The holder renews it, so that a waiter can tell a long attempt from a dead
+ * process.
  */
 final class TicketLock {
   private static final Logger LOGGER = LoggerFactory.getLogger(TicketLock.class);
@@ -71,7 +72,7 @@ final class TicketLock {
   private volatile @Nullable Long lastWaitNanos;
   private volatile @Nullable Commit lastCommit;
 
-  /** The duration of the last lease, or 0 if it committed. */
+  /** The duration of the last lease, or 0 unless it lost to another commit. */
   private volatile long lastLossMillis;
 
   /** The smaller of the last two values of {@code lastLossMillis}, which ignores a single stall. */
@@ -145,6 +146,7 @@ final class TicketLock {
     private Ticket ticket = Ticket.NONE;
     private long startMillis;
     private boolean hasResult;
+    private long lossMillis;
 
     /** Also read by the renewals. */
     private volatile boolean isExtended;
@@ -186,10 +188,17 @@ final class TicketLock {
       }
     }
 
+    /**
+     * Reports that another commit preceded this attempt. A store failure or a refusal is no loss,
+     * because an extension would not prevent it.
+     */
+    void recordLoss() {
+      lossMillis = environment.time().currentTimeMillis() - startMillis;
+    }
+
     /** Returns an unused ticket, unless a later one was taken. */
     @Override
     public void close() {
-      long lossMillis = hasResult ? 0 : environment.time().currentTimeMillis() - startMillis;
       repeatedLossMillis = Math.min(lastLossMillis, lossMillis);
       lastLossMillis = lossMillis;
       try {
@@ -206,10 +215,10 @@ final class TicketLock {
     }
 
     private void extendTimeout() {
-      long lossMillis = repeatedLossMillis;
-      if (lossMillis > ticket.timeoutMillis()) {
+      long expectedMillis = repeatedLossMillis;
+      if (expectedMillis > ticket.timeoutMillis()) {
         isExtended = true;
-        writeExtension(pointer.getVersion() + 1, environment.time().nanoTime(), 2 * lossMillis);
+        writeExtension(pointer.getVersion() + 1, environment.time().nanoTime(), 2 * expectedMillis);
       }
     }
 

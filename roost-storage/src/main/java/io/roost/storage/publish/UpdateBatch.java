@@ -131,30 +131,41 @@ public final class UpdateBatch {
     // A repeat needs no base object.
     boolean needsObject =
         listPending().stream().anyMatch(update -> update.lookup.committed() == null);
-    Map<PendingUpdate, BatchPlan.Refusal> refusals = Map.of();
+    Map<PendingUpdate, BatchPlan.Refusal> refusals;
     try (LockedBase base = new LockedBase(publisher, needsObject, previous)) {
       previous = null;
-      base.readBase();
-      beforeAttempt.run();
-      base.requirePosition(
-          updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow(),
-          updates.stream().mapToLong(update -> update.startRevision).max().orElseThrow());
-      List<PendingUpdate> candidates = selectCandidates(base);
-      if (candidates.size() == 1 && !candidates.getFirst().hasEvents()) {
-        publishAlone(base, candidates.getFirst());
-      } else if (!candidates.isEmpty()) {
-        refusals = publishPlan(base, candidates);
+      try {
+        refusals = publishOnBase(base, beforeAttempt);
+      } catch (AttemptLostException _) {
+        base.recordLoss();
+        return;
       }
-      if (listPending().stream().anyMatch(this::isRepeat)) {
-        VersionRecord record = repeats.values().iterator().next();
-        LoadLookup lookup = LoadLookup.createUnused(record.loadId()).withCommitted(record);
-        var _ = base.createLoad(LoadOptions.DEFAULT, lookup).repeatVersion(_ -> true);
-        acknowledgeUpdates(null);
-      }
-    } catch (AttemptLostException _) {
-      return;
     }
     reportRefusals(refusals);
+  }
+
+  /** Returns the refusals, which are reported after the lock is released. */
+  private Map<PendingUpdate, BatchPlan.Refusal> publishOnBase(
+      LockedBase base, Runnable beforeAttempt) {
+    Map<PendingUpdate, BatchPlan.Refusal> refusals = Map.of();
+    base.readBase();
+    beforeAttempt.run();
+    base.requirePosition(
+        updates.stream().mapToLong(update -> update.searchedVersion).max().orElseThrow(),
+        updates.stream().mapToLong(update -> update.startRevision).max().orElseThrow());
+    List<PendingUpdate> candidates = selectCandidates(base);
+    if (candidates.size() == 1 && !candidates.getFirst().hasEvents()) {
+      publishAlone(base, candidates.getFirst());
+    } else if (!candidates.isEmpty()) {
+      refusals = publishPlan(base, candidates);
+    }
+    if (listPending().stream().anyMatch(this::isRepeat)) {
+      VersionRecord record = repeats.values().iterator().next();
+      LoadLookup lookup = LoadLookup.createUnused(record.loadId()).withCommitted(record);
+      var _ = base.createLoad(LoadOptions.DEFAULT, lookup).repeatVersion(_ -> true);
+      acknowledgeUpdates(null);
+    }
+    return refusals;
   }
 
   private boolean isRepeat(PendingUpdate update) {

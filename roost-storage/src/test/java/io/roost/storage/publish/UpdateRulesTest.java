@@ -10,11 +10,15 @@ import io.roost.storage.metadata.HistoryLinks;
 import io.roost.storage.metadata.Pointer;
 import io.roost.storage.metadata.UpdateIds;
 import io.roost.storage.metadata.VersionRecord;
+import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.StoreException;
 import io.roost.storage.store.WriteCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -205,6 +209,40 @@ class UpdateRulesTest extends StorageFixture {
     assertThat(target.get().deleteSegment("a", FROM_VERSION_1).version()).isEqualTo(2);
 
     assertThatThrownBy(addition::get).hasMessageContaining("was deleted at version 2");
+  }
+
+  @Test
+  void anAdditionWaitsForDeletionsOnlyBeforeItsFirstSwap() throws Exception {
+    var target = new AtomicReference<Publisher>();
+    var isDeletionStalled = new CompletableFuture<Boolean>();
+    var isAdditionDone = new CompletableFuture<Boolean>();
+    var deletion = new FutureTask<>(() -> target.get().deleteSegment("a", FROM_VERSION_1));
+    var swapCount = new AtomicInteger();
+    target.set(
+        new Publisher(
+            interceptAll(
+                Operation.PUT,
+                "pointers/",
+                request -> {
+                  int swapNumber = swapCount.incrementAndGet();
+                  if (swapNumber == 1) {
+                    new Thread(deletion).start();
+                    isDeletionStalled.join();
+                    // As after the abort of a refused deletion.
+                    throw new StoreException(StoreException.Kind.PRECONDITION_FAILED, "stale ETag");
+                  } else if (swapNumber == 2) {
+                    isDeletionStalled.complete(true);
+                    isAdditionDone.completeOnTimeout(false, 20, TimeUnit.SECONDS).join();
+                  }
+                  return request.get();
+                }),
+            environment));
+
+    assertThat(target.get().addIds("a", IdSet.of(3), DEFAULT).version()).isEqualTo(2);
+
+    isAdditionDone.complete(true);
+    assertThatThrownBy(deletion::get).hasMessageContaining("was replaced by");
+    assertContent("a", 1, 2, 3);
   }
 
   /** P11 allows no other outcome: see journal/bugs/deletion-starves.md. */

@@ -1,6 +1,7 @@
 package io.roost.storage.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roost.bitmap.IdSet;
 import io.roost.protocol.ErrorCode;
@@ -8,6 +9,7 @@ import io.roost.storage.StorageEnvironment;
 import io.roost.storage.StorageFixture;
 import io.roost.storage.TimeSource;
 import io.roost.storage.store.InterceptingObjectStore.Operation;
+import io.roost.storage.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -114,13 +116,63 @@ class UpdateStarvationTest extends StorageFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void aProcessWhoseUploadsFailNeverExtendsItsTicket(boolean isRollback) {
+    addIds(publisher, 1);
+    var failing =
+        new Publisher(
+            interceptAll(
+                Operation.PUT,
+                "data/",
+                _ -> {
+                  tryAdditionFor(Duration.ofSeconds(30));
+                  throw new StoreException(StoreException.Kind.REJECTED, "upload refused");
+                }),
+            environment);
+    Runnable load =
+        isRollback
+            ? () ->
+                failing.publishAfterUpdates(
+                    "a", LoadOptions.DEFAULT, rollback -> rollback.publishRollback(1, _ -> {}))
+            : () -> failing.addIds("a", IdSet.of(5), LoadOptions.DEFAULT);
+
+    for (int attemptCount = 0; attemptCount < 4; attemptCount++) {
+      assertThatThrownBy(load::run).hasMessageContaining("upload refused");
+    }
+
+    assertContent("a", 0, 7, 1000, 1001, 1002, 1003, 1004);
+  }
+
+  @Test
+  void anAdditionThatOutlastsItsTicketCommitsInItsThirdAttempt() {
+    var uploadCount = new AtomicInteger();
+    var slow =
+        new Publisher(
+            interceptAll(
+                Operation.PUT,
+                "data/",
+                request -> {
+                  uploadCount.incrementAndGet();
+                  tryAdditionFor(Duration.ofSeconds(5));
+                  return request.get();
+                }),
+            environment);
+
+    slow.addIds("a", IdSet.of(5), LoadOptions.DEFAULT);
+
+    assertThat(uploadCount).hasValue(3);
+    assertContent("a", 0, 5, 7, 1000, 1001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void anAttemptOfMinutesKeepsTheLockOnlyWhileItRenewsItsExtension(boolean isAlive) {
     Duration attemptDuration = Duration.ofMinutes(3);
     Queue<Runnable> renewals = new ArrayDeque<>();
     var lock = new TicketLock(store, environment, "a", renewals::add);
     for (int lossCount = 0; lossCount < 2; lossCount++) {
-      try (var _ = lock.acquireLease()) {
+      try (var lease = lock.acquireLease()) {
         tryAdditionFor(attemptDuration);
+        lease.recordLoss();
       }
     }
     assertThat(publisher.readVersion("a")).isEqualTo(3);
