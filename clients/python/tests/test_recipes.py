@@ -307,9 +307,9 @@ def test_expired_kafka_events_take_few_requests(kafka_recipe: dict[str, Any], co
     applied_ids: list[int] = []
 
     def publish_events(_segment: str, events: list[roost.Event], source: str) -> None:
-        if events[0].id < 700:
+        if int(events[0].id) < 700:
             raise roost.RoostError(code, "as_of is older than the kept updates of opted-out")
-        applied_ids.extend(event.id for event in events)
+        applied_ids.extend(int(event.id) for event in events)
 
     client = Mock(**{"publish_events.side_effect": publish_events})
     errors = dict(kafka_recipe["apply_messages"](client, messages))
