@@ -10,8 +10,8 @@ Independent model testers found nearly all of these, some in the first form of a
 | | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
 | --- | ---: | ---: | ---: | ---: |
 | Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
-| Found while fixing | 38 | 3 | 0 | 5 |
-| Limits that the manual or this journal admitted | 5 | 4 | 0 | 8 |
+| Found while fixing | 66 | 10 | 0 | 1 |
+| Limits that the manual or this journal admitted | 17 | 7 | 1 | 8 |
 
 On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
 Two follow replay steps that have been corrected (`replay-omits-segment-expiry` and `replay-skips-addition-repeated-after-rollback`), and one calls a removed internal method (`heap-budgets-exceed-heap`); adapted copies of these three passed.
@@ -147,17 +147,20 @@ Fixed:
 
 Not attempted:
 
-- [A reader with a full catalog and many connections can still exhaust its heap (open)](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
-- [An overloaded planner lets its lease expire (open)](bugs/overloaded-planner-loses-lease.md)
-- [A paused zone has a higher p99 than in 0.6.0 (open)](bugs/paused-zone-is-slower.md)
-- [Writers refuse the publish peak of `peak` (open)](bugs/writers-refuse-publish-peak.md)
-- [An unreadable `guard/origin` stops the commands that change a store (open)](bugs/unreadable-origin-stops-commands.md)
+- [A token with only `add` can test what a load without a name added (open)](bugs/add-token-shares-command-load-ids.md)
 
 Fixed as reported, with a remainder open:
 
+- [A backup below an unmounted volume succeeded (fixed for volumes in `/etc/fstab`)](bugs/backup-below-unmounted-volume.md)
 - [A writer whose connections reach two stores commits pointers to missing objects](bugs/bound-load-mixed-connections.md)
+- [A command removed an id that was added while its JVM started](bugs/command-start-ignores-jvm-startup.md)
 - [`roost gc` reached due segments only at random](bugs/gc-job-skips-due-lifetimes.md)
+- [A cancelled load committed if the pointer was put back during its upload (partly fixed)](bugs/old-pointer-commits-cancelled-load.md)
+- [The repair of a segment that a restore had omitted could not be repeated](bugs/omitted-segment-repair-not-repeatable.md)
+- [Prefetch jobs retained versions that the index had removed](bugs/prefetch-jobs-retain-removed-versions.md)
 - [A minute of failed reads deleted every earlier backup](bugs/read-fault-discards-intact-backups.md)
+- [Unreadable retired store ids kept a starting server from becoming ready](bugs/unreadable-retired-ids-block-start.md)
+- [`verify` missed a missing abort or start record (fixed for aborts)](bugs/verify-misses-missing-abort-record.md)
 
 Fixed:
 
@@ -166,39 +169,67 @@ Fixed:
 - [A location accepted a snapshot of its store's disks](bugs/backup-location-accepts-disk-clone.md)
 - [On a slow link, a backup timed out on large updates](bugs/backup-times-out-on-update-ids.md)
 - [Counts of many ranges exhausted the heap while they waited for their versions](bugs/count-ranges-exhaust-heap.md)
+- [The current version's change set kept an erased id](bugs/current-change-set-keeps-erased-id.md)
 - [A dated freeze with a start version still published the union of two results](bugs/dated-freeze-with-start-version-unites.md)
+- [A large late update took ten minutes, and held up other late events](bugs/dated-repair-outlasts-timeout.md)
 - [A dated freeze stayed refused after the advised policy change](bugs/derived-freeze-id-keeps-refusal.md)
+- [The disk tier's tests depended on the disk's speed](bugs/disk-tests-depend-on-disk-speed.md)
+- [A drained planner could register again](bugs/drained-planner-registers-again.md)
 - [`--expire-after` needed a permission that the manual does not list](bugs/expire-after-needs-undocumented-delete.md)
 - [Finished pages exhausted the heap in an event loop's queue](bugs/finished-pages-exhaust-heap.md)
+- [A full MinIO location never took a backup again](bugs/full-minio-location-never-recovers.md)
 - [The Kafka recipe ignored its caller's `group.id`](bugs/kafka-group-id-ignored.md)
 - [A large malformed message stopped the Kafka recipe at every start](bugs/kafka-large-event-stops-consumer.md)
+- [500 expired events stopped the Kafka recipe at every start](bugs/kafka-old-events-exceed-poll-interval.md)
+- [On Python 3.10, the Kafka recipe set valid unsubscribes aside](bugs/kafka-python-310-rejects-valid-times.md)
 - [A restarted Kafka consumer skipped the events that the topic had deleted](bugs/kafka-restart-skips-expired-events.md)
+- [A transaction's marker stopped the Kafka recipe at every start](bugs/kafka-transaction-marker-stops-consumer.md)
 - [One late event on a throttled segment stalled those of every other segment](bugs/late-search-stalls-other-segments.md)
+- [A reader entered service during a long warm-up](bugs/long-warm-up-outlasts-warm-timeout.md)
 - [A restored store that lost its version floor reused numbers](bugs/lost-version-floor-reuses-numbers.md)
 - [MinIO denied a write beside a delete](bugs/minio-denies-write-beside-delete.md)
 - [Production read the keys that a writer created on its MinIO replica](bugs/minio-reads-missing-keys-from-replica.md)
+- [`@latest` omitted an acknowledged version whose pointer was put back](bugs/old-pointer-gives-stale-latest.md)
+- [A start version from an old pointer made a new addition the repeat of an earlier one](bugs/old-pointer-start-version-swallows-addition.md)
+- [An overloaded planner lets its lease expire](bugs/overloaded-planner-loses-lease.md)
 - [A reader reset a client that read its pages as fast as its link allowed](bugs/page-replies-reset-connection.md)
+- [A paused zone has a higher p99 than in 0.6.0](bugs/paused-zone-is-slower.md)
+- [A reader with a full catalog and many connections exhausted its heap](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
 - [One part of unknown format stopped all of `publish-all`](bugs/publish-all-stops-on-one-part.md)
+- [The Python client of 0.6.0 failed every unsubscribe of a token with only `add`](bugs/python-060-add-only-token.md)
 - [An `AsyncClient` failed on its second event loop, and leaked if it was not closed](bugs/python-async-second-event-loop.md)
 - [A Python call during the interpreter's shutdown hung for ever](bugs/python-call-at-shutdown-hangs.md)
 - [Concurrent Python checks each repeated the same proofs](bugs/python-concurrent-proofs-stall-checks.md)
 - [A Python client missed the loss of a version that an id's history had shown](bugs/python-id-history-misses-restore.md)
 - [node-redis 6 and redigo accepted another store despite their user name](bugs/redis-user-name-not-sent.md)
 - [A republished version hid all earlier ones from the recomputation](bugs/repair-copy-blocks-recomputation.md)
+- [`repair --from` ignored the backup's history if the pointer was damaged too](bugs/repair-from-ignores-backup-history.md)
 - [A replay got `conflict` for a load that spanned the backup](bugs/replay-conflicts-with-copied-start.md)
+- [After a replay, the retry of a stale export committed](bugs/replay-forgets-conflicted-and-replaced-load-ids.md)
+- [The replay's steps needed a right that they did not name](bugs/replay-steps-need-unlisted-rights.md)
 - [A replayed version without a time superseded the replayed events](bugs/replayed-version-supersedes-events.md)
 - [Redis pipelines of uncached checks exhausted a reader's heap](bugs/resp-pipelines-exhaust-heap.md)
+- [A successor found its port still in use](bugs/restart-binds-before-drain-ends.md)
 - [A token that was getting its name escaped its own cancellations](bugs/restricted-token-escapes-cancellation.md)
 - [On SeaweedFS, a credential for one prefix could load no input](bugs/seaweedfs-prefix-credential-refused.md)
+- [`/healthz` was closed during a slow download of the catalog](bugs/slow-catalog-keeps-port-closed.md)
 - [A store that took seconds for each response failed a writer's loads](bugs/slow-store-fails-connection-checks.md)
 - [`filter_by_segment` could pin the version before its job's own freeze](bugs/spark-filter-pins-previous-version.md)
 - [The Spark recipe failed for a directory with a time in its name](bugs/spark-recipe-fails-on-colon.md)
+- [A repeat of `write_segment` made its running first attempt publish a quarter of the ids](bugs/spark-repeat-overlaps-first-attempt.md)
+- [`write_segment` was refused for a directory such as `run_id=17`](bugs/spark-run-id-directory-refused.md)
 - [A slow `write_segment` replaced versions that were published during its job](bugs/spark-slow-run-undoes-newer-run.md)
 - [A whole token file without a last line feed stopped readers, and kept a removed token](bugs/token-file-without-line-feed.md)
 - [One key without a response stopped a whole writer](bugs/unanswered-probe-key-stops-writers.md)
+- [An unreadable `guard/origin` stopped the commands that change a store](bugs/unreadable-origin-stops-commands.md)
 - [One unreadable key stopped the loads of running writers](bugs/unreadable-probe-key-stops-writers.md)
+- [An unreadable renewed marker failed `rebuild-catalog`](bugs/unreadable-renewed-marker-blocks-rebuild.md)
 - [Writers of 0.6.0 ignored the new abort records](bugs/upgrade-splits-load-ids.md)
+- [The warm-up exhausted the heap of a restarted reader](bugs/warm-up-exhausts-heap.md)
+- [The warm-up took an idle reader past its memory limit](bugs/warm-up-passes-memory-limit.md)
+- [Two of the widest batches made a reader exit](bugs/widest-batch-exceeds-its-charge.md)
 - [A wildcard skipped the check of Spark's jobs](bugs/wildcard-skips-job-check.md)
+- [Writers refused the publish peak of `peak`](bugs/writers-refuse-publish-peak.md)
 
 ### Limits that the manual or this journal admitted
 
@@ -213,20 +244,39 @@ Not attempted:
 - [A wrong event time overrules later events](bugs/wrong-event-time.md)
 - [A wrong `--quoting` option can select other ids (open)](bugs/wrong-quoting-option.md)
 
+Attempted and failed:
+
+- [Retries nested, or restarted for each segment](bugs/outage-stalls-gc-and-verify.md)
+
 Fixed as reported, with a remainder open:
 
+- [A deletion never succeeded beside a stream of updates](bugs/deletion-starves.md)
+- [A restore that copied only changed keys was not detected (fixed, except within a minute)](bugs/incremental-restore-undetected.md)
 - [With one address, a Python scan waited 300 s for a paused reader](bugs/python-scan-waits-300-s.md)
 - [A redelivered addition applies again after a repair (partly fixed)](bugs/redelivery-after-repair.md)
 - [Damaged text can load without some ids (partly fixed)](bugs/silent-text-loss.md)
 - [A summary row can load as an id (partly fixed)](bugs/total-loads-as-id.md)
+- [A burst of requests delayed a writer's `/healthz`](bugs/writer-burst-delays-healthz.md)
 
 Fixed:
 
 - [A token with only `add` learned memberships](bugs/add-right-reads-membership.md)
 - [A client's bare token could send peer messages](bugs/bare-read-token-is-peer.md)
+- [Many cached versions of one segment overflowed the cache thread's stack](bugs/cached-versions-overflow-the-stack.md)
+- [A dry run succeeded, but its load was refused](bugs/dry-run-differs.md)
+- [Invalid event bodies exhausted a writer's heap](bugs/event-bodies-exhaust-heap.md)
+- [Warm caches fetched twice after an outage](bugs/fetches-after-outage.md)
+- [An index block kept ids that had been erased](bugs/index-block-outlives-expiry.md)
+- [Valid RFC 3339 times were refused](bugs/leap-second-refused.md)
+- [One large batch can still move a replica](bugs/one-batch-still-moves-replica.md)
+- [A planner without the store kept planning](bugs/planner-without-store-splits-fleet.md)
 - [The replay preceded the servers that it needs](bugs/replay-precedes-its-servers.md)
 - [A removed token's upload committed, and its export continued](bugs/revoked-token-continues.md)
+- [Several readers without the store stayed members](bugs/several-readers-without-store-stay.md)
+- [A load of over 50 s never won beside a stream](bugs/slow-load-starves.md)
+- [Sparse pages were charged a third of their size](bugs/sparse-pages-are-undercharged.md)
 - [A stopping reader logged `RejectedExecutionException`](bugs/stopping-reader-logs-rejected-fills.md)
+- [A writer sent its callers' tokens to any address that the store named](bugs/token-sent-to-leader.md)
 
 ## Decisions
 
@@ -323,6 +373,7 @@ Fixed:
 - [Six fault checks, restored](decisions/restored-fault-checks.md)
 - [Restored catalogs and buckets](decisions/restored-stores.md)
 - [One retry budget, earned only by replies](decisions/retry-budget.md)
+- [Review of the checks that were loosened before 0.6.0](decisions/review-of-loosened-checks.md)
 - [What final refusals broke, and what a review of the load protocol found](decisions/review-of-the-load-protocol.md)
 - [Executing a billion-id scan in a small reader](decisions/scan-execution.md)
 - [Runs with one owner per partition](decisions/single-owner-runs.md)
@@ -333,6 +384,7 @@ Fixed:
 - [Checksums, timeouts and credentials of the S3 client](decisions/store-client.md)
 - [Store identity](decisions/store-identity.md)
 - [One queue for store reads, with a rate as its budget](decisions/store-read-queue.md)
+- [A stress test at the documented limits](decisions/stress-test.md)
 - [One reader for all operands of a tenant's check](decisions/tenants-by-range.md)
 - [Test store: durability and write throughput](decisions/test-store.md)
 - [Tokens with names and rights](decisions/token-rights.md)
@@ -403,7 +455,6 @@ Fixed:
 - [A slow load conflicted with an old version of f3adcc0](bugs/f3adcc0-version-conflicts.md)
 - [`repair` skipped the last version of f3adcc0](bugs/f3adcc0-version-skipped.md)
 - [A failed fallback cancelled a peer's attempt](bugs/failed-fallback-cancels-attempt.md)
-- [Warm caches fetched twice after an outage (partly fixed)](bugs/fetches-after-outage.md)
 - [A starting writer's threads race to create the first head (no bug)](bugs/first-head-race.md)
 - [Partitions by a flag or by parts of a date were refused](bugs/flag-and-date-partitions-refused.md)
 - [A clock that was ahead lost an addition](bugs/future-timestamp-counts-as-earlier.md)
@@ -424,7 +475,6 @@ Fixed:
 - [A freeze got the result of an earlier one](bugs/identical-freeze-gets-stale-result.md)
 - [An identical request was acknowledged and not applied](bugs/identical-request-acknowledged-unapplied.md)
 - [Idle readers read a cached segment again (partly fixed)](bugs/idle-readers-read-again.md)
-- [A restore that copies only changed keys is not detected (open)](bugs/incremental-restore-undetected.md)
 - [Intact multipart inputs were refused](bugs/intact-multipart-input-refused.md)
 - [The repeat of an interrupted repair revived lost versions](bugs/interrupted-repair-revives-lost-versions.md)
 - [An iterator ended early after its client was closed](bugs/iterator-ends-early-after-close.md)
@@ -437,7 +487,7 @@ Fixed:
 - [A default fastparquet file of 40 million ids was refused](bugs/large-parquet-page-refused.md)
 - [Pending history reads retained whole pointers](bugs/large-pointers-exhaust-reader-heap.md)
 - [A last-seen version hides a lost `@>=N`](bugs/last-seen-hides-lost-version.md)
-- [A late DELETE removed a newer request's marker (partly fixed)](bugs/late-delete-removes-newer-marker.md)
+- [A late DELETE removed a newer request's marker](bugs/late-delete-removes-newer-marker.md)
 - [A stalled addition added a removed id back after its copy](bugs/late-original-adds-id-back.md)
 - [A failed PUT recreated an answered request's marker](bugs/late-put-orphans-marker.md)
 - [Lettuce shifts the answers of a replayed SMISMEMBER](bugs/lettuce-replay-shifts-answers.md)
@@ -468,11 +518,9 @@ Fixed:
 - [An addition of b050df6's Python client was refused in an upgrade](bugs/old-python-addition-refused-after-restart.md)
 - [A reader of b050df6 gave a copy the original's store id](bugs/old-reader-merges-store-ids.md)
 - [An old update starved its writer](bugs/old-start-starves-writer.md)
-- [One large batch can still move a replica (open)](bugs/one-batch-still-moves-replica.md)
 - [One reader whose data reads failed made cold Java checks time out](bugs/one-slow-reader-fails-java-checks.md)
 - [One reader whose data reads failed stalled its peers](bugs/one-slow-reader-stalls-peers.md)
 - [A writer survived an `OutOfMemoryError` and never published again](bugs/out-of-memory-disables-writer.md)
-- [Retries nested, or restarted for each segment](bugs/outage-stalls-gc-and-verify.md)
 - [Checks and small batches timed out in an overload (partly open)](bugs/overload-ends-as-timeout.md)
 - [Without owner routing, an overloaded reader was never left](bugs/overloaded-seed-not-left.md)
 - [A load's own version floor counted as a policy change](bugs/own-version-floor-drops-load.md)
@@ -518,7 +566,7 @@ Fixed:
 - [Each refusing address cost Python a backoff](bugs/python-loses-address-fallback.md)
 - [Python read an old tombstone after its own publish](bugs/python-lower-minimum-serves-old-tombstone.md)
 - [A probe absorbed the cancellation of a Python count](bugs/python-probe-absorbs-cancellation.md)
-- [Behind a balancer, a refused load was published later (partly fixed)](bugs/python-refusal-behind-balancer-commits.md)
+- [Behind a balancer, a refused load was published later](bugs/python-refusal-behind-balancer-commits.md)
 - [A Python removal waited 300 s after a partition](bugs/python-removal-stalls-after-partition.md)
 - [A Python repeat published the rest of an iterator](bugs/python-repeat-consumed-iterator.md)
 - [Python calls without retries alternated between two failing readers](bugs/python-revisit-hides-healthy-reader.md)
@@ -577,7 +625,7 @@ Fixed:
 - [The repair recipe made its own cursor expire](bugs/restore-recipe-expires.md)
 - [The restore steps published a failed load](bugs/restore-steps-select-failed-load.md)
 - [A restored `keyed-versions` claimed keys that the backup lacked](bugs/restored-load-key-range.md)
-- [On a restored store, a refused load was published again (partly fixed)](bugs/restored-store-publishes-refused-load.md)
+- [On a restored store, a refused load was published again](bugs/restored-store-publishes-refused-load.md)
 - [A retired store id survived a restore](bugs/retired-store-id-survives.md)
 - [Retries multiplied a CPU overload](bugs/retries-multiply-overload.md)
 - [Rewriting `guard/conditions` changed the store id](bugs/rewritten-probe-key-changes-store-id.md)
@@ -594,7 +642,7 @@ Fixed:
 - [Slow DNS failed loads and commands](bugs/slow-dns-fails-commands.md)
 - [A slow peer was not bypassed at 150 ms of store latency](bugs/slow-peer-not-bypassed-on-slower-store.md)
 - [A slow publisher starved on the catalog head](bugs/slow-publisher-starves-on-catalog.md)
-- [One slow reader fails cold Java batches (partly fixed)](bugs/slow-reader-fails-java-batches.md)
+- [One slow reader fails cold Java batches](bugs/slow-reader-fails-java-batches.md)
 - [One slow response blocked a segment's additions](bugs/slow-response-blocks-additions.md)
 - [A total row cannot always be told from a name](bugs/small-ids-refused-as-total.md)
 - [A small split was refused beside two long ones](bugs/small-split-refused-beside-two.md)
@@ -624,7 +672,7 @@ Fixed:
 - [A truncated certificate chain or CA file replaced the good one](bugs/truncated-chain-reloaded.md)
 - [Two clocks that were behind expired a new version](bugs/clocks-behind-expire-segment.md)
 - [A copy's writer forwarded updates to the original](bugs/copy-forwards-to-original.md)
-- [Two slow readers fail cold Java checks (open)](bugs/two-slow-readers-fail-java-checks.md)
+- [Two slow readers fail cold Java checks](bugs/two-slow-readers-fail-java-checks.md)
 - [Two wide exports deadlocked a reader's scans](bugs/two-wide-exports-deadlock-scans.md)
 - [The conflict of an undone replacement named the load as its own competitor](bugs/undone-load-conflicts-with-itself.md)
 - [An earlier job's `_SUCCESS` admitted a half-written partition](bugs/unfinished-partition-old-success.md)
@@ -639,7 +687,6 @@ Fixed:
 - [`version_not_found` was answered in a store outage](bugs/version-not-found-in-outage.md)
 - [A cut or missing part loaded although Hadoop's `.crc` file showed it](bugs/visible-export-damage.md)
 - [A restore of the whole bucket reused version numbers](bugs/whole-bucket-restore.md)
-- [Smaller scans starve an admitted wide export (partly fixed)](bugs/wide-export-starves.md)
-- [A burst of requests delays a writer's `/healthz` (open)](bugs/writer-burst-delays-healthz.md)
+- [Smaller scans starve an admitted wide export](bugs/wide-export-starves.md)
 - [The store id survived a restore if a writer saw the emptied bucket](bugs/writer-keeps-store-id-through-restore.md)
 - [zstd windows were outside the memory budget](bugs/zstd-window-memory.md)
