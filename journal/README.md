@@ -10,7 +10,7 @@ Independent model testers found nearly all of these, some in the first form of a
 | | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
 | --- | ---: | ---: | ---: | ---: |
 | Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
-| Found while fixing | 66 | 10 | 0 | 1 |
+| Found while fixing | 64 | 11 | 1 | 4 |
 | Limits that the manual or this journal admitted | 17 | 7 | 1 | 8 |
 
 On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
@@ -18,7 +18,7 @@ Two follow replay steps that have been corrected (`replay-omits-segment-expiry` 
 `replica-forwards-to-original` stopped at [another bug](bugs/minio-reads-missing-keys-from-replica.md), and passed four times with that query repeated. The controls ran with each fix, and not again on that commit.
 Of 97 scripts of earlier bugs, 94 passed: `resp-foreign-store` is still open, one lacks the start version that a removal with a load id now needs, and one needs a release that was not built.
 
-Some remainders have no expected-failure test, among them the heap under mixed load and SeaweedFS's listings. There is no seeded stress test of real processes yet.
+Some remainders have no expected-failure test, among them the planner's heap and SeaweedFS's listings. [The stress test](decisions/stress-test.md) passes one round, and has not passed 30 minutes.
 Six fault checks were weaker for a time, and [are restored](decisions/restored-fault-checks.md). [The cost of the fixes](decisions/cost-of-the-0.7.0-fixes.md) has their timings.
 
 ### Known in 0.6.0, each with a script
@@ -148,6 +148,13 @@ Fixed:
 Not attempted:
 
 - [A token with only `add` can test what a load without a name added (open)](bugs/add-token-shares-command-load-ids.md)
+- [A restore of changed keys from before 0.7.0 is not detected (open)](bugs/changed-keys-restore-without-marker.md)
+- [A planner with a full heap exits when it allocates a large array (open)](bugs/planner-large-array-fails-in-a-full-heap.md)
+- [Readers without the store stay members if the planner changes first (open)](bugs/storeless-reader-survives-planner-change.md)
+
+Attempted and failed:
+
+- [A paused zone has a higher p99 than in 0.6.0 (open)](bugs/paused-zone-is-slower.md)
 
 Fixed as reported, with a remainder open:
 
@@ -157,6 +164,7 @@ Fixed as reported, with a remainder open:
 - [`roost gc` reached due segments only at random](bugs/gc-job-skips-due-lifetimes.md)
 - [A cancelled load committed if the pointer was put back during its upload (partly fixed)](bugs/old-pointer-commits-cancelled-load.md)
 - [The repair of a segment that a restore had omitted could not be repeated](bugs/omitted-segment-repair-not-repeatable.md)
+- [A reader with a full catalog and many connections exhausted its heap](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
 - [Prefetch jobs retained versions that the index had removed](bugs/prefetch-jobs-retain-removed-versions.md)
 - [A minute of failed reads deleted every earlier backup](bugs/read-fault-discards-intact-backups.md)
 - [Unreadable retired store ids kept a starting server from becoming ready](bugs/unreadable-retired-ids-block-start.md)
@@ -193,8 +201,6 @@ Fixed:
 - [A start version from an old pointer made a new addition the repeat of an earlier one](bugs/old-pointer-start-version-swallows-addition.md)
 - [An overloaded planner lets its lease expire](bugs/overloaded-planner-loses-lease.md)
 - [A reader reset a client that read its pages as fast as its link allowed](bugs/page-replies-reset-connection.md)
-- [A paused zone has a higher p99 than in 0.6.0](bugs/paused-zone-is-slower.md)
-- [A reader with a full catalog and many connections exhausted its heap](bugs/planner-full-catalog-mixed-load-exhausts-heap.md)
 - [One part of unknown format stopped all of `publish-all`](bugs/publish-all-stops-on-one-part.md)
 - [The Python client of 0.6.0 failed every unsubscribe of a token with only `add`](bugs/python-060-add-only-token.md)
 - [An `AsyncClient` failed on its second event loop, and leaked if it was not closed](bugs/python-async-second-event-loop.md)

@@ -1,4 +1,4 @@
-# A paused zone has a higher p99 than in 0.6.0
+# A paused zone has a higher p99 than in 0.6.0 (open)
 
 **Found** in [the last runs of `peak-local`](../decisions/restart-under-load.md#results). The worst 10 s had a p99 of 102, 11 and 21 ms, against 13, 8.0 and 12. No check failed, and p99 was back within 7 s.
 About 19 batches of 1,000 ids decide such a p99. The worst windows began at the pause and 5 s later, when the planner removes the zone.
@@ -29,6 +29,11 @@ In the small fleet `opted-out` kept three replicas for 2 s, until the next rules
 **Fix.** With a zone, the planner removes that zone's share of each rule's replicas. More are added as for any new rule, when they are warm.
 
 **What remains.** After the loss of a single reader, its share of the hot partitions still gets a cold replica. Lowering every rule for one reader of many would move more traffic than it saves.
+
+## At full size
+
+[Three alternating runs](../decisions/cost-of-the-0.7.0-fixes.md#after-the-catalog-left-the-heap) had 12, 33 and 63 ms with both fixes, and 107, 45 and 29 without. **So the two defects do not explain the regression,** which is still open.
+0.6.0 was not in those runs. The worst window began with the pause in all six, and its batches were slower than its single checks in five.
 
 ## Wrong guesses
 

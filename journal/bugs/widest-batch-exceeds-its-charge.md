@@ -14,3 +14,5 @@ Charging the real size would have refused a batch within the documented limits.
 **What remains.** By the arithmetic, the widest batch still holds 3-5 MB, which exceeds its charge. If each of its operands is spread over 40 readers or more, its rows are lists again, of 5-20 MB.
 
 **Tests.** `aWideBatchLimitsTheIdsThatItLoadsAtOnce` and `aLookupOfTheLargestBatchTakesAboutOneBitForEachId` in `CheckEngineTest`.
+
+An independent model tester then timed the cost: a cold batch of 10,000 ids on 256 small operands took 2.2-2.3 s at a store latency of 100 ms, against 0.6 s before.

@@ -35,3 +35,21 @@ Not timed this way: unpipelined RESP, which has two more system calls for each w
 
 e8f9df0d alternated three times with 0.6.0 on the development machine, which ran nothing else. Removals were acknowledged in 1.34, 1.34 and 1.36 s at p99, against 1.34, 1.38 and 1.35.
 Additions took 1.21-1.23 s against 1.21-1.24. So that cost is gone.
+
+## After the catalog left the heap
+
+5504d14f alternated with c21514fb on 32 idle cores, with seeds 9471-9473 and `--scale peak-local --warm-up 70 --duration 280 --echo-duration 3 --writers 2 --scenario pause:zone@222+25 --scenario restart@300`.
+It has the catalog outside the heap, the checks of readers' store connections and [the fixes for a paused zone](../bugs/paused-zone-is-slower.md), but not the later ones of the warm-up, the outage and the writer's accept path. No answer was wrong or stale.
+
+| | c21514fb | 5504d14f |
+| --- | --- | --- |
+| p99 of the worst 10 s without a fault, ms | 8.1, 5.6, 4.3 | 6.1, 4.5, 4.1 |
+| The same while a zone is paused | 107, 45, 29 | 12, 33, **63** |
+| The same in the 42 s after it | 8.9, 18, 4.1 | 4.0, 16, 6.5 |
+| Checks failed in the first start, thousands | 189, 209, 229 | 192, 164, 222 |
+| Checks failed in the restart, millions | 1.51, 1.10, 1.09 | 1.24, 1.25, 1.49 |
+| Seconds of failures after the last port opened | 10, 7, 8 | 7, 8, 10 |
+| Reader CPU over the whole run, µs a check | 52, 50, 50 | 49, 50, 49 |
+| Publishes, p99 in s | 1.9, 1.8, 1.9 | 1.8, 1.9, 1.8 |
+
+The ranges overlap in every row, so these runs show neither a cost nor a gain. The host was busier than in the earlier runs: the cores waited 48-292 s for it, against 17-138 s.

@@ -56,6 +56,8 @@ The other expected failures in `tools/known-issues` show the [assumptions](../..
 | Checks fail after a restart of all; the repeated reads of that restart | A simulation of nine readers takes 45 s, and its fills are modelled | [`roost bench-cache --restart`](fleet-sizing.md) |
 | [Additions wait over 90 s](../bugs/writer-burst-collapse.md) | It needs a writer that lacks CPU | |
 | `GET /version` waits; a dated freeze is united after a repair; the start under an old Bash; a reader after its endpoint's return or a new `guard/origin`; [a restore of changed keys from 0.6.0](../bugs/incremental-restore-undetected.md) | No test was written | |
+| [A planner runs out of heap](../bugs/planner-large-array-fails-in-a-full-heap.md), and counts wait | They depend on the collector's timing and the machine's speed | `roost fault-test --scenario stress --duration 9m --seed 507` |
+| [A reader without the store stays a member](../bugs/storeless-reader-survives-planner-change.md); the widest cold batch is slow | No test was written | |
 | Updates wait when both writers die | The cause is unknown | `roost bench-unsubscribe --kills 2` |
 | `roost top` predicts too few misses | It needs two simulations of 300 s | [The commands](top.md) |
 | A small batch fails with `reader_unavailable` | Its test was deleted with the old check path. Readers now know the deadline, which should bound the queues, but nobody has repeated the overload. | |
