@@ -18,6 +18,7 @@ It needs no new note, and so covers the versions of earlier releases. A freeze t
 A freeze that precedes its segment's undated ids is recorded as an update. The first version followed the links of additions to find it. An independent model reviewer showed that this missed a freeze that only removed ids,
 and blocked a list's events for 58 s after 1,000 versions. Now a bisection finds the first replacement of that time (`EventTimeTest.aRepeatFindsAFreezeThatPrecedesTheUndatedIdsInFewReads`).
 So such an early freeze is still united with its repeat if another replacement with exactly its time came first.
+From the code, and not reproduced, the bisection can also miss it if it meets the lost record of an earlier version, or a run that a repair has undone.
 
 Omitting the client's id was rejected, because it could no longer cancel a failed call. So was `conflict` for the second run, which would fail an ordinary retry of a job. If the second result won, the set would depend on the order of delivery.
 

@@ -16,5 +16,19 @@ Cost: in a burst, an opt-out list's commit waits behind those of other segments.
 
 Test: `SegmentQueuesTest.theCoresLimitTheRewritesOfSmallSegments`.
 
-**Still open on a saturated machine.** At a load average of about 120 on 32 cores, the tester's script failed before and after the fix of the probes: 3,010 and 2,624 additions had no reply in 90 s.
-With less load, and the writer started on its two cores, a similar burst was acknowledged in 56-77 s. The work is CPU-bound, and an addition whose caller has left still runs. No further fix was attempted.
+**Still open if the writer gets fewer cores than its JVM counted.** The tester's script starts the writer on all of the script's cores, here four, and then confines it to two. Each row is one run.
+
+| Build | Cores that the JVM counted | Acknowledged | 429 | No reply in 90 s | Slowest `/healthz` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| c21514fb | 4 | 368 | 99 | 3,533 | 30 s |
+| a2924b4c | 4 | 584 | 118 | 3,298 | 3.3 s |
+| a2924b4c | 2, by `-XX:ActiveProcessorCount` | 4,000 | 0 | 0 | 1.0 s |
+
+The likely cause is that the limit of 32 rewrites a core is then twice too high, so that they starve the compiler again. No profile confirms it, and the option also sizes the JVM's own threads and applied to the store.
+From the code, the 429 comes late because its timeout starts at the segment's queue, after the read of the pointer and the parsing. An addition whose caller has left still runs. No further fix was attempted.
+
+The control, with 64 additions at a time, passed on both builds: 466 were acknowledged in 40 s on the first and 284 on the second. That difference has not been measured again.
+
+**Wrong guess.** Two earlier failures, with 3,010 and 2,624 unanswered additions, were blamed on a load average of 120. But the script also failed on an otherwise idle machine, whose load average it raised to 86.
+
+`jcmd Thread.dump_to_file` during the burst crashed the writer's JVM (Temurin 25.0.3, SIGSEGV in `GetThreadSnapshotClosure`), in the only try. That run is not in the table.
