@@ -119,13 +119,14 @@ final class CatalogPoller {
   /** Performs one poll on the calling thread. A failure is counted and logged. */
   void pollHead() {
     AppliedRead known = appliedRead;
-    Timestamp sentAt = Timestamp.read(time);
     try {
       // A reader that polls without a gap sees for itself when the catalog goes backward.
       Optional<HeadGuard> witnessed =
-          state.isCatalogFresh(sentAt)
+          state.isCatalogFresh(Timestamp.read(time))
               ? Optional.empty()
               : sendRequest(() -> CatalogWitness.readPosition(store));
+      // The witness proves no version, so it takes no part of the freshness period.
+      Timestamp sentAt = Timestamp.read(time);
       HeadGuard guard = sendRequest(() -> metadata.beginHeadTransaction().readGuard());
       if ((follower.expectsTail()
               && known != null

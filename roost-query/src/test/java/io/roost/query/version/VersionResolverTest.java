@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roost.protocol.Expression;
 import io.roost.storage.SegmentVersion;
 import io.roost.storage.metadata.CatalogHead;
+import io.roost.storage.metadata.CatalogWitness;
 import io.roost.storage.metadata.MetadataReader;
 import io.roost.storage.metadata.VersionRecord;
 import io.roost.storage.publish.LoadOptions;
@@ -123,6 +124,17 @@ class VersionResolverTest {
     fixture.responseDelay = this::publishAndWaitTwoSeconds;
     resolver.pollCatalog();
     assertFailsWith(STORE_UNAVAILABLE, () -> resolveVersion("vip"));
+  }
+
+  @Test
+  void aSlowWitnessDoesNotKeepAStaleCatalogStale() {
+    fixture.delayedKeyPrefix = CatalogWitness.KEY;
+    fixture.responseDelay = this::publishAndWaitTwoSeconds;
+
+    advanceAndPoll(2000);
+
+    assertThat(resolveVersion("vip")).isEqualTo(2);
+    assertThat(fixture.countRequests("pointers/")).isZero();
   }
 
   @Test
