@@ -10,13 +10,14 @@ Independent model testers found nearly all of these, some in the first form of a
 | | Fixed | Fixed as reported, with a remainder open | Attempted and failed | Not attempted |
 | --- | ---: | ---: | ---: | ---: |
 | Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
-| Found while fixing | 64 | 11 | 1 | 4 |
+| Found while fixing | 67 | 11 | 1 | 4 |
 | Limits that the manual or this journal admitted | 17 | 7 | 1 | 8 |
 
 On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
 Two follow replay steps that have been corrected (`replay-omits-segment-expiry` and `replay-skips-addition-repeated-after-rollback`), and one calls a removed internal method (`heap-budgets-exceed-heap`); adapted copies of these three passed.
 `replica-forwards-to-original` stopped at [another bug](bugs/minio-reads-missing-keys-from-replica.md), and passed four times with that query repeated. The controls ran with each fix, and not again on that commit.
 Of 97 scripts of earlier bugs, 94 passed: `resp-foreign-store` is still open, one lacks the start version that a removal with a load id now needs, and one needs a release that was not built.
+`writer-burst-collapse` fails on c21514fb and later, where it starts the writer on four cores and confines it to two. The other scripts have not been run again since 2537a315.
 
 Some remainders have no expected-failure test, among them the planner's heap and SeaweedFS's listings. [The stress test](decisions/stress-test.md) passes one round, and has not passed 30 minutes.
 Six fault checks were weaker for a time, and [are restored](decisions/restored-fault-checks.md). [The cost of the fixes](decisions/cost-of-the-0.7.0-fixes.md) has their timings.
@@ -184,6 +185,7 @@ Fixed:
 - [The disk tier's tests depended on the disk's speed](bugs/disk-tests-depend-on-disk-speed.md)
 - [A drained planner could register again](bugs/drained-planner-registers-again.md)
 - [`--expire-after` needed a permission that the manual does not list](bugs/expire-after-needs-undocumented-delete.md)
+- [A writer that could not upload delayed a healthy writer's additions](bugs/failing-writer-holds-ticket.md)
 - [Finished pages exhausted the heap in an event loop's queue](bugs/finished-pages-exhaust-heap.md)
 - [A full MinIO location never took a backup again](bugs/full-minio-location-never-recovers.md)
 - [The Kafka recipe ignored its caller's `group.id`](bugs/kafka-group-id-ignored.md)
@@ -208,6 +210,7 @@ Fixed:
 - [Concurrent Python checks each repeated the same proofs](bugs/python-concurrent-proofs-stall-checks.md)
 - [A Python client missed the loss of a version that an id's history had shown](bugs/python-id-history-misses-restore.md)
 - [node-redis 6 and redigo accepted another store despite their user name](bugs/redis-user-name-not-sent.md)
+- [A caller that retried a refused deletion starved the list's additions](bugs/refused-deletions-starve-additions.md)
 - [A republished version hid all earlier ones from the recomputation](bugs/repair-copy-blocks-recomputation.md)
 - [`repair --from` ignored the backup's history if the pointer was damaged too](bugs/repair-from-ignores-backup-history.md)
 - [A replay got `conflict` for a load that spanned the backup](bugs/replay-conflicts-with-copied-start.md)
@@ -220,6 +223,7 @@ Fixed:
 - [On SeaweedFS, a credential for one prefix could load no input](bugs/seaweedfs-prefix-credential-refused.md)
 - [`/healthz` was closed during a slow download of the catalog](bugs/slow-catalog-keeps-port-closed.md)
 - [A store that took seconds for each response failed a writer's loads](bugs/slow-store-fails-connection-checks.md)
+- [On a slow store, a reader that was stale once stayed stale](bugs/slow-store-livelocks-polls.md)
 - [`filter_by_segment` could pin the version before its job's own freeze](bugs/spark-filter-pins-previous-version.md)
 - [The Spark recipe failed for a directory with a time in its name](bugs/spark-recipe-fails-on-colon.md)
 - [A repeat of `write_segment` made its running first attempt publish a quarter of the ids](bugs/spark-repeat-overlaps-first-attempt.md)
