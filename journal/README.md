@@ -11,7 +11,7 @@ Independent model testers found nearly all of these, some in the first form of a
 | --- | ---: | ---: | ---: | ---: |
 | Known in 0.6.0, each with a script | 91 | 19 | 1 | 0 |
 | Found while fixing | 67 | 11 | 1 | 4 |
-| Limits that the manual or this journal admitted | 17 | 7 | 1 | 8 |
+| Limits that the manual or this journal admitted | 16 | 8 | 1 | 8 |
 
 On 2537a315, 102 of the 111 scripts of the first row passed. Five showed bugs of the fleet, and have passed since. `go-redis-partial-line` passes only because the manual now lists that library as unsafe.
 Two follow replay steps that have been corrected (`replay-omits-segment-expiry` and `replay-skips-addition-repeated-after-rollback`), and one calls a removed internal method (`heap-budgets-exceed-heap`); adapted copies of these three passed.
@@ -261,6 +261,7 @@ Attempted and failed:
 Fixed as reported, with a remainder open:
 
 - [A deletion never succeeded beside a stream of updates](bugs/deletion-starves.md)
+- [Warm caches fetched twice after an outage (partly fixed)](bugs/fetches-after-outage.md)
 - [A restore that copied only changed keys was not detected (fixed, except within a minute)](bugs/incremental-restore-undetected.md)
 - [With one address, a Python scan waited 300 s for a paused reader](bugs/python-scan-waits-300-s.md)
 - [A redelivered addition applies again after a repair (partly fixed)](bugs/redelivery-after-repair.md)
@@ -275,7 +276,6 @@ Fixed:
 - [Many cached versions of one segment overflowed the cache thread's stack](bugs/cached-versions-overflow-the-stack.md)
 - [A dry run succeeded, but its load was refused](bugs/dry-run-differs.md)
 - [Invalid event bodies exhausted a writer's heap](bugs/event-bodies-exhaust-heap.md)
-- [Warm caches fetched twice after an outage](bugs/fetches-after-outage.md)
 - [An index block kept ids that had been erased](bugs/index-block-outlives-expiry.md)
 - [Valid RFC 3339 times were refused](bugs/leap-second-refused.md)
 - [One large batch can still move a replica](bugs/one-batch-still-moves-replica.md)

@@ -53,3 +53,6 @@ It has the catalog outside the heap, the checks of readers' store connections an
 | Publishes, p99 in s | 1.9, 1.8, 1.9 | 1.8, 1.9, 1.8 |
 
 The ranges overlap in every row, so these runs show neither a cost nor a gain. The host was busier than in the earlier runs: the cores waited 48-292 s for it, against 17-138 s.
+
+e5760d20 alternated with c21514fb in `bench-unsubscribe --kills 0 --removal-rate 50`. Additions took 1.37, 1.30 and 1.37 s at p99, against 1.43, 1.26 and 1.34.
+Removals took **1.52**, 1.45 and **1.53** s, against **1.57**, 1.40 and 1.46, so on that machine both miss the target of 1.5 in some runs. No update failed or was lost.

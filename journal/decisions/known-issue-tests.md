@@ -27,7 +27,8 @@ Seeds that miss a target by chance stay in the simulation's sweep, because any c
 | `verify` or `gc` takes minutes to fail | `RetryBudgetTest` |
 | A disk cache reads a whole version | `DiskChangeTest` |
 | Only 380 segments are served | `CatalogDamageTest` |
-| A segment that becomes hot is read several times | `tools/known-issues/test_availability.py`, the only one that is not strict |
+| A segment that becomes hot is read several times | `tools/known-issues/test_availability.py`, which is not strict |
+| [Warm caches fetch after an outage](../bugs/fetches-after-outage.md) | `.ci/checks/outage`, which is not strict |
 | The two rows of the chart | `tools/known-issues/test_deployment.py` |
 | [An erased id is found from a version's checksum, or from a default load id](../bugs/history-checksum-reveals-erased-id.md) | `ErasureTest`; `SegmentEndpointsTest` |
 | [A load id that is reused with other ids gets the old version](repeats-without-checksums.md) | `LoadIdTest` |
